@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use anabranch_table::{Row, RowId, SchemaVersion};
 use itertools::Itertools;
+use serde::Serialize;
 
 use crate::base_view::BaseView;
 use crate::history::get_table;
 use crate::{Branch, CellChange, Changeset, History, Result, RowDelta, RowWrite, WriteKind};
 
 /// The state that a resolution gives one row.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Assignment {
     /// The row.
     pub row: RowId,
@@ -18,6 +19,8 @@ pub struct Assignment {
     pub cells: Option<Row>,
     /// The indexes of the cells to update. `None`, or an absent row, writes the whole row.
     pub column_indexes: Option<Vec<usize>>,
+    /// Whether the row only substitutes for the result of commits that a restore has lost.
+    pub is_provisional: bool,
 }
 
 impl History {
@@ -29,7 +32,7 @@ impl History {
         assignments: &[Assignment],
     ) -> Result<Changeset> {
         let (head, mut writes) = (self.get_head_at(branch, version)?, BTreeMap::new());
-        for Assignment { row, cells, column_indexes } in assignments {
+        for Assignment { row, cells, column_indexes, is_provisional } in assignments {
             let table = get_table(&head.schema, row.table)?;
             let current = head.get_row(self.get_nodes(), row.table, &row.key)?;
             let delta = match (current, cells, column_indexes) {
@@ -50,7 +53,7 @@ impl History {
             };
             let base = BaseView::new(self, branch, version, table)?;
             let write = RowWrite {
-                kind: WriteKind::Resolution,
+                kind: if *is_provisional { WriteKind::Provisional } else { WriteKind::Resolution },
                 observed_base: base.observe(&row.key, &delta)?,
                 ..RowWrite::from_delta(row.key.clone(), delta)
             };

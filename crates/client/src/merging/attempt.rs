@@ -55,7 +55,6 @@ impl Merging<'_> {
                 {
                     self.oldest_live_version = SchemaVersion(version.0 + 1);
                     self.drafts.clone_from(&self.resumed_drafts);
-                    self.assigned_cells.clear();
                     continue;
                 }
                 Err(Error::History(HistoryError::IrreproducibleMigration { .. }))
@@ -63,6 +62,7 @@ impl Merging<'_> {
                 {
                     continue;
                 }
+                Err(_) if self.restart_without_renumbering() => continue,
                 Err(error) if !self.fetches_history => return Err(error),
                 Err(error) => error.record_missing_history(&mut missing)?,
             }

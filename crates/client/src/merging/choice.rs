@@ -30,9 +30,26 @@ impl Merging<'_> {
             }
             _ => stop.incoming_side,
         };
-        let resolution = &mut self.drafts[stop.stage].resolution;
-        Ok(resolution.choose_side(&merge, &accepted, Side::Ours)?
-            || resolution.renumber_inserts(&merge, &stop.conflicts, moved_side)?)
+        let Draft { resolution, has_renumbering, .. } = &mut self.drafts[stop.stage];
+        if resolution.choose_side(&merge, &accepted, Side::Ours)? {
+            return Ok(true);
+        }
+        let is_renumbered = self.renumbers_inserts
+            && resolution.renumber_inserts(&merge, &stop.conflicts, moved_side)?;
+        *has_renumbering |= is_renumbered;
+        Ok(is_renumbered)
+    }
+
+    /// A renumbered insert can block a choice. If that may have refused one, and no earlier command has
+    /// made a choice, this starts again without renumbering and returns `true`.
+    pub(super) fn restart_without_renumbering(&mut self) -> bool {
+        let restarts = self.has_refused_choice
+            && self.drafts.iter().any(|draft| draft.has_renumbering)
+            && !self.resumed_drafts.iter().any(Draft::has_choice);
+        if restarts {
+            (self.drafts, self.resumed_drafts, self.renumbers_inserts) = Default::default();
+        }
+        restarts
     }
 
     /// Returns the origin of each conflict of `stop`, which `winner` is about to win.
@@ -98,11 +115,12 @@ impl Merging<'_> {
         Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint))
     }
 
-    fn refuse_side(&self, Conflict { message, .. }: &Conflict) -> Error {
+    fn refuse_side(&mut self, Conflict { message, .. }: &Conflict) -> Error {
         self.refuse_choice(format!("the rows of that side do not resolve the conflict: {message}"))
     }
 
-    fn refuse_choice(&self, message: String) -> Error {
+    fn refuse_choice(&mut self, message: String) -> Error {
+        self.has_refused_choice = true;
         let mut hint =
             "choose the other side, or correct the rows with `anabranch resolve --sql`".to_owned();
         if self.drafts.iter().any(Draft::has_choice) {
@@ -156,13 +174,11 @@ impl Merging<'_> {
         }
     }
 
-    /// Adds a part that makes `assignments`, except for those that this command has made before, since
-    /// they did not end their conflicts. Returns the number of the others.
+    /// Adds a part that makes `assignments`, except for those that were made before, since they did not
+    /// end their conflicts. Returns the number of the others.
     fn assign_rows(&mut self, stop: &Stop, mut assignments: Vec<Assignment>) -> Result<usize> {
         let (history, version) = (self.update.get_history(), stop.get_version());
-        assignments.retain(|Assignment { row, column_indexes, .. }| {
-            self.assigned_cells.insert((stop.stage, version, row.clone(), column_indexes.clone()))
-        });
+        assignments.retain(|it| self.drafts[stop.stage].record_assignment(version, it));
         if assignments.is_empty() {
             return Ok(0);
         }
@@ -204,7 +220,12 @@ fn list_winning_cells(
             let schema = merge.history.get_schema(merge.merged, conflict.version)?;
             let table = schema.require_table(row.table)?;
             let indexes = conflict.columns.iter().filter_map(|it| table.find_column_index(it));
-            assignments.push(Assignment { row, cells, column_indexes: Some(indexes.collect()) });
+            assignments.push(Assignment {
+                row,
+                cells,
+                column_indexes: Some(indexes.collect()),
+                is_provisional: false,
+            });
         }
     }
     Ok(assignments)

@@ -6,10 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_base::{HASH_LENGTH, compute_hash, encode};
 use anabranch_history::resolve::{Resolution, WriteReport};
 use anabranch_history::{
-    Branch, Changeset, Commit, CommitContent, CommitKind, Conflict, History, LogTimeline,
-    MergeOutcome, MergeRequest, Parent, WriteId,
+    Assignment, Branch, Changeset, Commit, CommitContent, CommitKind, Conflict, History,
+    LogTimeline, MergeOutcome, MergeRequest, Parent, WriteId,
 };
 use anabranch_table::{RowId, SchemaVersion};
 use serde::{Deserialize, Serialize};
@@ -24,10 +25,14 @@ pub(super) struct Draft {
     pub parts: Vec<Commit>,
     /// The choices since the last part.
     pub resolution: Resolution,
+    /// Whether an insert has moved to another content key.
+    pub has_renumbering: bool,
     /// The writes that `parts` decide on, each with whether it is kept.
     sealed_writes: BTreeMap<WriteId, bool>,
     /// The rows of the conflicts that a user or a policy has decided.
     decided_rows: BTreeSet<(SchemaVersion, RowId)>,
+    /// The hash of each assignment that a choice has made.
+    assignment_hashes: BTreeSet<[u8; HASH_LENGTH]>,
     has_choice: bool,
 }
 
@@ -52,6 +57,11 @@ impl Draft {
     /// Returns whether a decided conflict has named one of the rows of `conflict`.
     pub fn is_decided(&self, Conflict { version, rows, .. }: &Conflict) -> bool {
         rows.iter().any(|row| self.decided_rows.contains(&(*version, row.clone())))
+    }
+
+    /// Records that a choice makes `assignment` at `version`, and returns whether none has made it before.
+    pub fn record_assignment(&mut self, version: SchemaVersion, assignment: &Assignment) -> bool {
+        self.assignment_hashes.insert(compute_hash(&encode(&(version, assignment))))
     }
 
     /// Seals the choices so far, and adds a part with the writes of `changeset`.

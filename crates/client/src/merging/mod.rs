@@ -25,7 +25,7 @@ use anabranch_base::{ErrorCode, HASH_LENGTH};
 pub use anabranch_history::Side;
 use anabranch_history::{CommitId, Conflict, Resolution};
 use anabranch_store::ChunkHash;
-use anabranch_table::{RowId, SchemaVersion};
+use anabranch_table::SchemaVersion;
 use serde::{Deserialize, Serialize};
 
 use self::attempt::Attempt;
@@ -108,12 +108,12 @@ pub(crate) struct Merging<'a> {
     resumed_drafts: [Draft; STAGE_COUNT],
     /// Whether choices of the stopped merge no longer applied when this command resumed it.
     has_discarded_choices: bool,
+    has_refused_choice: bool,
+    renumbers_inserts: bool,
     /// This command has found that the versions below this one are retired.
     oldest_live_version: SchemaVersion,
     /// The oldest live version of the remote's default branch, once it was needed.
     default_branch_version: OnceCell<SchemaVersion>,
-    /// The stage, the row and the column indexes of each assignment that a choice of this command has made.
-    assigned_cells: HashSet<(usize, SchemaVersion, RowId, Option<Vec<usize>>)>,
     signature: Signature,
     lists_all_conflicts: bool,
     fetches_history: bool,
@@ -137,9 +137,10 @@ impl<'a> Merging<'a> {
             drafts: Default::default(),
             resumed_drafts: Default::default(),
             has_discarded_choices: false,
+            has_refused_choice: false,
+            renumbers_inserts: true,
             oldest_live_version: SchemaVersion(0),
             default_branch_version: OnceCell::new(),
-            assigned_cells: HashSet::new(),
             signature,
             lists_all_conflicts: false,
             fetches_history: true,

@@ -42,7 +42,10 @@ impl Merging<'_> {
         let mut assigned_cells = BTreeMap::<_, Vec<_>>::new();
         for (conflict, decision) in runs.list_decisions(&stop.conflicts)? {
             match decision {
-                Decision::Choose(side) => choices.push((side, conflict.clone())),
+                Decision::Choose(side) => {
+                    assigned_cells.entry(conflict.rows[0].clone()).or_default();
+                    choices.push((side, conflict.clone()));
+                }
                 Decision::Assign { indexes, is_complete } => {
                     assigned_cells.entry(conflict.rows[0].clone()).or_default().extend(indexes);
                     if !is_complete {
@@ -169,7 +172,11 @@ fn record_writes(
         if let (Some(before), Some(after), Some(current)) = (&before, &mut after, &current) {
             let read = result.reads.get_read_columns(&row).assignment;
             let is_read = |index: usize| read.contains(&table.columns[index].id);
-            rebase_cells(table, [before, current], after, &indexes, is_read);
+            let is_assigned = |index| {
+                indexes.contains(&index)
+                    || runs.has_unchanged_assignment(&row, &[table.columns[index].id])
+            };
+            rebase_cells(table, [before, current], after, is_assigned, is_read);
         }
         if let (Some(after), Some(current)) = (&after, &current) {
             // An insert of a row that the choice has restored updates that row.
@@ -183,8 +190,10 @@ fn record_writes(
                 // A reference in the primary key can be written only with its row.
                 let has_key_column = indexes.iter().any(|&index| table.is_key_column(index));
                 let column_indexes = (!has_key_column).then_some(indexes);
-                assignments
-                    .insert(row.clone(), Assignment { row: row.clone(), cells, column_indexes });
+                assignments.insert(
+                    row.clone(),
+                    Assignment { row: row.clone(), cells, column_indexes, is_provisional: false },
+                );
             }
             if is_restored {
                 continue;
@@ -209,14 +218,14 @@ fn rebase_cells(
     table: &TableSchema,
     [before, current]: [&Row; 2],
     after: &mut Row,
-    assigned_indexes: &[usize],
+    is_assigned: impl Fn(usize) -> bool,
     is_read: impl Fn(usize) -> bool,
 ) {
     for (index, (before, current, after)) in izip!(before, current, after).enumerate() {
         let is_increment =
             table.columns[index].merge_rule == Some(MergeRule::Sum) && is_read(index);
         match (before, current, &mut *after) {
-            (before, _, same) if before == same && !assigned_indexes.contains(&index) => {
+            (before, _, same) if before == same && (!is_assigned(index) || is_read(index)) => {
                 *after = current.clone();
             }
             (Value::Integer(before), Value::Integer(current), Value::Integer(after))

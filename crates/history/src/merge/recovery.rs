@@ -27,7 +27,7 @@ impl<'a> LostAncestors<'a> {
                 get_loss_time(graft).is_some()
                     && stamp.descends_from(graft)
                     && (stamp.ancestors.get_prefix() <= graft.position
-                        || kind == WriteKind::Resolution)
+                        || matches!(kind, WriteKind::Resolution | WriteKind::Provisional))
             }));
         (!own_grafts.is_empty()).then_some(Self { own_grafts, grafts })
     }

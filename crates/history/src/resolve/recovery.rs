@@ -27,13 +27,21 @@ impl ConflictedMerge<'_> {
     ) -> Result<Vec<Assignment>> {
         let Some(version) = conflicts.first().map(|it| it.version) else { return Ok(Vec::new()) };
         Sides::run(self, |sides| {
-            let (recovery, mut assignments) = (Recovery { sides, version, winner }, Vec::new());
-            if !sides.writes.reader.recovery_grafts.is_empty() {
-                for conflict in conflicts.iter().filter(|it| it.consequences.is_empty()) {
-                    assignments.extend(recovery.list_assignments(conflict)?);
-                }
+            if sides.writes.reader.recovery_grafts.is_empty() {
+                return Ok(Vec::new());
             }
-            Ok(assignments)
+            let prefixes = sides.incoming.commits.iter().map(|it| it.ancestors.get_prefix());
+            let first_position = prefixes.min().unwrap_or(0);
+            let recovery = Recovery { sides, version, winner, first_position };
+            let conflicts = conflicts.iter().filter(|it| it.consequences.is_empty());
+            let found = conflicts.map(|it| Ok((it.kind, recovery.list_assignments(it)?)));
+            let mut found = found.collect::<Result<Vec<_>>>()?;
+            // A write of a parent accepts every reference, also one from after the restore.
+            if found.iter().any(|(kind, rows)| *kind == ConflictKind::ReusedKey && rows.is_empty())
+            {
+                found.retain(|(kind, _)| *kind != ConflictKind::ReusedKey);
+            }
+            Ok(found.into_iter().flat_map(|(_, assignments)| assignments).collect())
         })
     }
 }
@@ -42,62 +50,111 @@ struct Recovery<'a> {
     sides: &'a Sides<'a>,
     version: SchemaVersion,
     winner: Side,
+    /// Every incoming commit descends from those below this position.
+    first_position: u64,
 }
 
 impl Recovery<'_> {
     fn list_assignments(&self, conflict: &Conflict) -> Result<Vec<Assignment>> {
-        let ConflictedMerge { history, merged, .. } = *self.sides.merge;
-        let (head, mut assignments) = (history.get_head_at(merged, self.version)?, Vec::new());
+        let (merge, version) = (self.sides.merge, self.version);
+        let head = merge.history.get_head_at(merge.merged, version)?;
         let takes_incoming_rows = self.takes_incoming_rows(conflict)?;
+        if !takes_incoming_rows && self.winner == merge.incoming_side {
+            return Ok(Vec::new());
+        }
+        let lost = self.list_lost_ancestors(conflict)?;
+        let (mut assignments, mut substitutes) = (Vec::new(), Vec::new());
         for row in &conflict.rows {
-            let current = head.get_row(history.get_nodes(), row.table, &row.key)?;
-            let (cells, is_whole_row) = match takes_incoming_rows {
-                true => (self.find_incoming_row(conflict, row)?, true),
-                false if self.winner == self.sides.merge.incoming_side => break,
-                false => match self.replay_row(row)? {
-                    Some(replayed) => replayed,
-                    None => continue,
-                },
+            let current = head.get_row(merge.history.get_nodes(), row.table, &row.key)?;
+            let (_, losing) = self.partition_writes(row)?;
+            let is_lost = |it: &&DecodedWrite| lost.iter().any(|lost| lost.may_contain(&it.stamp));
+            let older = losing.iter().filter(is_lost).collect_vec();
+            let replayed = match takes_incoming_rows {
+                true => Some((self.find_incoming_row(conflict, row)?, true)),
+                false if older.is_empty() => continue,
+                false => self.replay_row(row, &lost)?,
             };
-            // The other cells may still lack the writes of another part.
-            let table = get_table(&head.schema, row.table)?;
-            let indexes = conflict.columns.iter().filter_map(|it| table.find_column_index(it));
-            let is_about_cells = conflict.kind == ConflictKind::Cell && !is_whole_row;
+            let create_assignment = |cells, column_indexes, is_provisional| Assignment {
+                row: row.clone(),
+                cells,
+                column_indexes,
+                is_provisional,
+            };
             // A write of a parent accepts the references that its author had.
             let is_accepting =
                 conflict.kind.is_write_conflict() || conflict.kind == ConflictKind::ReusedKey;
-            if is_accepting || cells != current {
-                let column_indexes = is_about_cells.then(|| indexes.collect());
-                assignments.push(Assignment { row: row.clone(), cells, column_indexes });
+            if let Some((cells, is_whole_row)) =
+                replayed.filter(|it| is_accepting || it.0 != current)
+            {
+                // The other cells may still lack the writes of another part.
+                let table = get_table(&head.schema, row.table)?;
+                let indexes = conflict.columns.iter().filter_map(|it| table.find_column_index(it));
+                let is_about_cells = conflict.kind == ConflictKind::Cell && !is_whole_row;
+                assignments.push(create_assignment(
+                    cells,
+                    is_about_cells.then(|| indexes.collect()),
+                    false,
+                ));
+            } else if !takes_incoming_rows
+                && conflict.kind != ConflictKind::Cell
+                && lost.iter().any(|it| !it.are_recovered())
+                && older.iter().all(|write| self.is_published(&write.stamp))
+                && let Some(cells) = merge.find_side_row(self.winner, version, row)?
+            {
+                // A part between the two is still lost, and builds on the older writes.
+                substitutes.push(create_assignment(cells, None, true));
             }
         }
-        Ok(assignments)
+        Ok(if assignments.is_empty() { substitutes } else { assignments })
+    }
+
+    /// Returns the lost commits that the log's writes to the rows of `conflict` follow.
+    fn list_lost_ancestors(&self, conflict: &Conflict) -> Result<Vec<LostAncestors<'_>>> {
+        let mut lost = Vec::new();
+        for row in &conflict.rows {
+            let (writes, _) = self.partition_writes(row)?;
+            lost.extend(writes.iter().filter_map(|it| self.find_lost(&it.stamp, it.write.kind)));
+        }
+        Ok(Vec::from_iter(lost.into_iter().unique_by(LostAncestors::list_graft_positions)))
+    }
+
+    /// Returns whether an entry of the lost log had the incoming commit `stamp`.
+    fn is_published(&self, stamp: &Stamp) -> bool {
+        let mut commits = self.sides.incoming.commits.iter().enumerate();
+        commits.rfind(|(_, it)| it.commit.is_header()).is_some_and(|(offset, header)| {
+            header
+                .get_stamp(self.sides.incoming.first_position + offset as u64)
+                .descends_from(stamp)
+        })
     }
 
     fn find_lost(&self, stamp: &Stamp, kind: WriteKind) -> Option<LostAncestors<'_>> {
         LostAncestors::find(&self.sides.writes.reader.recovery_grafts, stamp, kind)
     }
 
-    /// Returns the writes in effect that `side` alone made to `row`, at the version of the conflicts and
-    /// at the older ones that have it under the same key.
-    fn list_side_writes(&self, side: Side, row: &RowId) -> Result<Vec<DecodedWrite>> {
-        let ConflictedMerge { history, merged, .. } = *self.sides.merge;
-        let (mut version, mut found) = (self.version, Vec::new());
-        while self.sides.is_amendable(version)
-            && let Some(table) = history.get_schema(merged, version)?.get_table(row.table)
-        {
-            let position = self.sides.first_position;
-            let (writes, _) =
-                self.sides.writes.list_live(version, table, &row.key, position, |_| true)?;
-            found.extend(
-                writes.into_iter().filter(|it| self.sides.find_side(&it.stamp) == Some(side)),
-            );
-            if !history.get_record(merged, version)?.lineage_map.is_identity(row.table) {
+    /// Returns the writes in effect to `row` of `version` that an incoming commit may lack.
+    fn list_writes(&self, version: SchemaVersion, row: &RowId) -> Result<Vec<DecodedWrite>> {
+        let schema = self.sides.merge.history.get_schema(self.sides.merge.merged, version)?;
+        let Some(table) = schema.get_table(row.table) else { return Ok(Vec::new()) };
+        let (mut writes, _) =
+            self.sides.writes.list_live(version, table, &row.key, self.first_position, |_| true)?;
+        writes.retain(|write| !self.sides.is_resolving(&write.stamp));
+        Ok(writes)
+    }
+
+    /// Like [`Self::list_writes`], at the version of the conflicts and at the older ones that have `row`
+    /// under the same key. The first list has the writes of the log, and the second the incoming ones.
+    fn partition_writes(&self, row: &RowId) -> Result<(Vec<DecodedWrite>, Vec<DecodedWrite>)> {
+        let ConflictedMerge { history, branch, merged, .. } = *self.sides.merge;
+        let (mut version, mut writes) = (self.version, self.list_writes(self.version, row)?);
+        while history.get_record(merged, version)?.lineage_map.is_identity(row.table) {
+            version = SchemaVersion(version.0 - 1);
+            if !self.sides.is_amendable(version) || version.0 == 0 {
                 break;
             }
-            version = SchemaVersion(version.0 - 1);
+            writes.extend(self.list_writes(version, row)?);
         }
-        Ok(found)
+        Ok(writes.into_iter().partition(|write| write.stamp.position < branch.end_position))
     }
 
     /// Returns whether the incoming commits follow lost ones, and the log has only older writes to the
@@ -111,11 +168,12 @@ impl Recovery<'_> {
         // The resolutions of earlier recoveries repeat the older writes.
         let is_older = |write: &DecodedWrite| {
             lost.may_contain(&write.stamp)
-                || (write.write.kind == WriteKind::Resolution && lost.precedes(&write.stamp))
+                || (write.write.kind.is_resolution() && lost.precedes(&write.stamp))
         };
         let mut takes_rows = self.winner == side || !lost.are_recovered();
         for row in &conflict.rows {
-            let opposing = self.list_side_writes(side.to_opposite(), row)?;
+            let (mut opposing, _) = self.partition_writes(row)?;
+            opposing.retain(|write| self.sides.find_side(&write.stamp).is_some());
             takes_rows &= opposing.iter().all(|write| self.winner == side && is_older(write));
         }
         Ok(takes_rows && conflict.kind != ConflictKind::Migration)
@@ -124,23 +182,20 @@ impl Recovery<'_> {
     /// Returns the result of the incoming writes to `row` followed by those of the log, if the former are
     /// the older part, and whether one of them is an insert or a delete. Returns `None` if the row has
     /// other writes, or if its start is unknown.
-    fn replay_row(&self, row: &RowId) -> Result<Option<(Option<Row>, bool)>> {
+    fn replay_row(
+        &self,
+        row: &RowId,
+        lost: &[LostAncestors],
+    ) -> Result<Option<(Option<Row>, bool)>> {
         let ConflictedMerge { history, branch, merged, .. } = *self.sides.merge;
         let schema = history.get_schema(merged, self.version)?;
         let table = get_table(&schema, row.table)?;
-        let prefixes = self.sides.incoming.commits.iter().map(|it| it.ancestors.get_prefix());
-        let position = prefixes.min().unwrap_or(0);
-        let (mut writes, _) =
-            self.sides.writes.list_live(self.version, table, &row.key, position, |_| true)?;
-        writes.retain(|write| !self.sides.is_resolving(&write.stamp));
+        let (position, mut writes) = (self.first_position, self.list_writes(self.version, row)?);
+        writes.retain(|write| !write.is_provisional());
         let is_logged = |write: &DecodedWrite| write.stamp.position < branch.end_position;
-        let lost = writes.iter().filter(|it| is_logged(it));
-        let lost = lost.filter_map(|it| self.find_lost(&it.stamp, it.write.kind));
-        let lost = Vec::from_iter(lost.unique_by(LostAncestors::list_graft_positions));
         let count_successors =
             |stamp: &Stamp| lost.iter().filter(|it| it.may_contain(stamp)).count();
         let may_be_lost = |stamp: &Stamp| count_successors(stamp) > 0;
-        let losing = self.list_side_writes(self.winner.to_opposite(), row)?;
         let (mut older, newer): (Vec<_>, Vec<_>) =
             writes.iter().partition(|write| may_be_lost(&write.stamp));
         // The log can have several parts, in the order of their recovery.
@@ -151,8 +206,7 @@ impl Recovery<'_> {
                 || last_reset
                     .is_some_and(|it| is_logged(it) && it.stamp.descends_from(&write.stamp))
         };
-        if !losing.iter().any(|write| may_be_lost(&write.stamp)) || !newer.iter().all(is_explained)
-        {
+        if !newer.iter().all(is_explained) {
             return Ok(None);
         }
         // The result of an earlier replay would hide the writes that have been recovered since.
@@ -249,9 +303,7 @@ impl Recovery<'_> {
                     .all(|it| table.validate_row(it).is_ok())
                     .then_some(derived));
             }
-            let position = self.sides.first_position;
-            let (writes, _) =
-                self.sides.writes.list_live(version, table, &row.key, position, |_| true)?;
+            let writes = self.list_writes(version, row)?;
             for write in writes.iter().rev() {
                 match (write.write.delta.clone().invert(), &mut derived) {
                     _ if self.sides.find_side(&write.stamp) != Some(incoming_side) => {}

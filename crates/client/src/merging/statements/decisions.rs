@@ -231,7 +231,7 @@ impl<'a> StatementRuns<'a> {
 
     /// Returns whether the statements assigned a cell of `row` the value that it had. Unless `columns`
     /// is empty, the cell must be in one of them.
-    fn has_unchanged_assignment(&self, row: &RowId, columns: &[ColumnId]) -> bool {
+    pub fn has_unchanged_assignment(&self, row: &RowId, columns: &[ColumnId]) -> bool {
         let cells = self.result.read_set.as_ref().and_then(|it| it.assigned_cells.as_ref());
         let assigned = cells.and_then(|cells| cells.get(row));
         assigned.is_some_and(|it| columns.is_empty() || columns.iter().any(|id| it.contains(id)))

@@ -1,6 +1,6 @@
 //! Compares what the engine has recorded or refused with the oracle.
 
-use anabranch_history::{Commit, Conflict, TableWrites};
+use anabranch_history::{Commit, Conflict, ConflictKind, TableWrites};
 use anabranch_table::RowId;
 
 use super::migration::Migration;
@@ -54,6 +54,17 @@ impl World {
         {
             // The engine compares the rows before and after each merge, and not with those of the publication.
             return Some("a row that a migration drops");
+        }
+        let converts_keys = has_migration(Migration::KeyUpdate)
+            || has_migration(Migration::Rekey)
+            || has_migration(Migration::Keep);
+        let is_reference = |column: &String| column.ends_with("_id");
+        if conflict.kind == ConflictKind::Cell
+            && converts_keys
+            && conflict.version.0 > 1
+            && conflict.columns.iter().all(is_reference)
+        {
+            return Some("a reference that a migration computes");
         }
         self.bulk_commits.iter().any(|commit| commits.contains(commit)).then_some("a bulk write")
     }

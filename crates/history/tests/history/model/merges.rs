@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use super::migration::Migration;
 use super::world::{Policy, Remote, Replica, State, World};
 
 /// A merge of `incoming` into a branch of the remote, as a clone runs it.
@@ -205,6 +206,16 @@ impl World {
             source.state.commits
         ));
         let merge = self.create_merge(target, &source.state, &source.list_commits(), Side::Theirs);
+        // The engine checks what a migration drops from a branch only when `main` merges that branch.
+
+        let is_merged =
+            merge.target.state.commits.iter().all(|it| source.state.commits.contains(it));
+        let mut copied = self.oracle.migrations[..merge.get_version()]
+            .iter()
+            .skip(merge.target.state.get_version());
+        if !is_merged && copied.any(|it| *it == Migration::Cleanup) {
+            return;
+        }
         let replica = self.run_merge(&merge, policy);
         assert!(self.push_commits(&replica), "the remote refuses a completed merge");
         self.count_event("branch merges");

@@ -120,7 +120,11 @@ impl World {
                 _ => &(&ours ^ &theirs) | &(&(&ours | &theirs) - &standing),
             };
             report.discarded.extend(list_labels(log, &(&contested - &standing)));
-            report.kept.extend(list_labels(log, &(&contested & &standing)));
+            let confirmed =
+                log.list_structural(&standing).into_iter().chain(decisions.keys().copied());
+            report
+                .kept
+                .extend(list_labels(log, &(&(&contested & &standing) & &confirmed.collect())));
             lost.extend(&(&contested - &standing) & &log.find_effective(union, target));
             let mut restore = log.build_restore(index, target, standing, &contested);
             if !moved.is_empty() {

@@ -339,6 +339,16 @@ fn equal_insert_conflicts_with_replacement_of_late_row() {
     world.assert_choice_count(1);
 }
 
+#[test]
+fn late_delete_conflicts_with_newer_reinsert() {
+    let mut world = create_upgraded_world(Migration::Backfill);
+    world.commit_statements(FIRST, vec![delete_row("issue", 2)]);
+    world.commit_and_sync(FIRST, vec![insert_row("issue", 2, &[("title", 1)])]);
+    world.commit_and_sync(SECOND, vec![delete_row("issue", 2)]);
+    world.assert_choice_count(1);
+    world.assert_column("issue", "title", &[(1, 0), (2, 1)]);
+}
+
 // Histories that must merge without a further choice.
 
 #[test]

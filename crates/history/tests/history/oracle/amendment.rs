@@ -20,12 +20,6 @@ pub struct Amendment {
 pub struct AmendedWrite {
     pub target: usize,
     pub column: Option<ColumnNumber>,
-    /// Whether this is an update of a row that a statement has since inserted again.
-    pub is_replaced: bool,
-    /// Whether a statement moved the row that had this key to another key.
-    pub is_former_key: bool,
-    /// Whether a statement moved a row to this key.
-    pub is_moved_row: bool,
     /// Each amending commit with its decision.
     pub amendments: Vec<(usize, AmendmentKind)>,
 }

@@ -1,5 +1,7 @@
 //! Decides whether a row exists, from the writes to it at all versions.
 
+use anabranch_table::MergeRule;
+
 use super::amendment::AmendedWrite;
 use super::row::{AmendedRow, CellHeads, CellWrite, ObservedWrite, find_heads};
 use super::schema::{Cells, RowName, Table, list_references};
@@ -60,39 +62,6 @@ impl Oracle {
     }
 }
 
-/// Returns whether a newest one of `writes` leaves a key update and another write to the key concurrent.
-pub fn has_concurrent_key_update(writes: &[ObservedWrite], older: &[Vec<ObservedWrite>]) -> bool {
-    let has_seen = |author: &ObservedWrite, write: &ObservedWrite| {
-        author.commit.list_seen().contains(&write.commit.number)
-    };
-    let is_concurrent = |a, b| !has_seen(a, b) && !has_seen(b, a);
-    let heads = find_heads(writes.iter());
-    let former_keys: Vec<_> = writes.iter().filter(|it| it.write.is_former_key).collect();
-    former_keys.iter().any(|write| heads.iter().any(|head| !has_seen(head, write)))
-        || older.iter().flatten().any(|old| {
-            (old.write.is_former_key && heads.iter().any(|head| is_concurrent(old, head)))
-                || (heads.iter().all(|head| is_concurrent(old, head))
-                    && former_keys.iter().any(|write| is_concurrent(old, write)))
-        })
-}
-
-/// Returns whether a key update has copied a row whose base or whose earlier updates have changed.
-pub fn has_outdated_key_update(
-    base: Option<&Cells>,
-    writes: &[ObservedWrite],
-    amended: &AmendedRow,
-) -> bool {
-    let heads = find_heads(writes.iter());
-    writes.iter().filter(|it| it.write.is_former_key).any(|key_update| {
-        let mut updates = amended.writes.iter().filter(|it| it.column.is_some() && !it.is_replaced);
-        heads.iter().all(|head| head.observed_base.as_ref() != base)
-            || updates.any(|update| {
-                let mut authors = heads.iter().chain([&key_update]);
-                authors.all(|it| update.is_stale(amended.commits, &it.commit.list_seen()))
-            })
-    })
-}
-
 /// Returns whether the row exists after the merge, or `None` for a conflict.
 pub fn merge_existence(
     base: Option<&Cells>,
@@ -105,37 +74,9 @@ pub fn merge_existence(
     let is_delete = |it: &ObservedWrite| it.write.kind == WriteKind::Delete;
     let views: Vec<_> = heads.iter().map(|head| head.commit.list_seen()).collect();
     for (head, view) in heads.iter().zip(&views) {
-        // A row cannot be both inserted again and restored.
-        let is_inserted = head.observed_base.is_none() && !is_delete(head);
-        let restored = amended.inherited.values().flatten().filter(|_| is_inserted);
-        if amended.writes.iter().chain(&amended.older).chain(restored).any(|write| {
-            write.column.is_none()
-                && write.is_stale(amended.commits, view)
-                && (!is_delete(head)
-                    || head.write.is_key_update
-                    || write.is_former_key
-                    || (write.is_moved_row && write.is_retracted(amended.commits, None))
-                    || write.is_disputed(amended.commits, None))
-        }) {
-            return None;
-        }
-        // The key identifies another row than the author had.
-        if amended.writes.iter().chain(&amended.older).any(|write| {
-            write.column.is_some() && write.is_former_key && write.is_stale(amended.commits, view)
-        }) {
-            return None;
-        }
-        // A cascade followed references that a concurrent commit must not have undone.
-        let later = amended.commits.iter().filter(|it| it.ancestors.contains(&head.commit.number));
-        let met: CommitSet = view.iter().copied().chain(later.map(|it| it.number)).collect();
-        if amended.writes.iter().chain(&amended.older).any(|write| {
-            write.column.is_some_and(|column| head.write.cascading_columns.contains(&column))
-                && write.is_stale(amended.commits, &met)
-        }) {
-            return None;
-        }
         let mut deletes = older.iter().flatten().filter(|it| is_delete(it));
         if head.write.kind == WriteKind::Update
+            && head.observed_base.is_some()
             && deletes.any(|it| !view.contains(&it.commit.number))
         {
             return None;
@@ -149,8 +90,11 @@ pub fn merge_existence(
             superseded.extend(head.commit.list_seen());
             let is_concurrent =
                 heads.iter().all(|it| !head.commit.ancestors.contains(&it.commit.number));
-            all_heads
-                .extend((is_concurrent && (is_delete(head) || base.is_some())).then_some(head));
+            let is_relevant = match is_delete(head) {
+                true => heads.iter().any(|it| it.observed_base.is_some()),
+                false => base.is_some(),
+            };
+            all_heads.extend((is_concurrent && is_relevant).then_some(head));
         }
     }
     if all_heads.iter().any(|head| is_delete(head) == exists) {
@@ -171,8 +115,12 @@ pub fn merge_existence(
     let mut all_amended = amended.inherited.values().flatten().chain(&amended.older);
     let is_replaced = replacements.chain(inserts).any(is_missed)
         || all_amended.any(|it| it.column.is_none() && is_stale(it));
+    // A migration may convert a reference, or change a count, in a row that is deleted.
+    let is_maintained = |column| {
+        table.find_parent(column).is_some() || table.columns[&column].rule == Some(MergeRule::Sum)
+    };
     let is_explained = heads.iter().any(|head| head.observed_base.is_some())
-        && table.list_value_columns().iter().all(|column| {
+        && table.list_value_columns().iter().filter(|&&it| !is_maintained(it)).all(|column| {
             heads.iter().any(|head| head.get_observed_value(*column) == Some(&base[column]))
                 || inherited
                     .get(column)
@@ -187,7 +135,7 @@ pub fn merge_existence(
 }
 
 /// Returns the `inherited` writes that none of `heads` saw, without the resolutions in their favor.
-pub fn list_unseen_writes(
+fn list_unseen_writes(
     commits: &[Commit],
     base: Option<&Cells>,
     inherited: &CellHeads,

@@ -1,7 +1,8 @@
-//! The executable definition of a database's contents as a function of its set of commits.
+//! The rows of a set of commits on generated schemas and migrations, and their plain conflicts.
 //!
 //! It is deliberately naive: every state is recomputed from the whole set, ancestors are explicit
-//! sets, and no merge or migration code of the engine is used.
+//! sets, and no merge or migration code of the engine is used. It has no conflict rules for key changes,
+//! reused keys or discarded writes. `crate::model` has those, on one schema.
 
 pub mod amendment;
 pub mod claim;
@@ -11,8 +12,6 @@ mod key_holders;
 mod lost_cells;
 pub mod migration;
 mod redirect;
-mod reference;
-mod reinsert;
 mod row;
 pub mod schema;
 pub mod step;
@@ -24,11 +23,9 @@ use std::rc::Rc;
 use anabranch_history::{CommitId, ConflictKind};
 
 use self::amendment::{AmendedWrite, Amendment};
-use self::existence::{has_concurrent_key_update, has_outdated_key_update, merge_existence};
-use self::migration::{Migrated, run_migration};
-use self::row::{
-    AmendedRow, CellHeads, ObservedWrite, find_heads, mark_replaced_updates, merge_cells,
-};
+use self::existence::merge_existence;
+use self::migration::{Migrated, Source, run_migration};
+use self::row::{AmendedRow, CellHeads, ObservedWrite, find_heads, merge_cells};
 use self::schema::{Cells, ColumnNumber, RowName, Rows, Schema, TableNumber, find_violations};
 use self::step::Step;
 
@@ -40,8 +37,6 @@ pub enum WriteKind {
     Insert,
     Update,
     Delete,
-    /// An insert that resolves a conflict.
-    Restore,
 }
 
 #[derive(Clone, Debug)]
@@ -50,20 +45,10 @@ pub struct RowWrite {
     /// The written cells. An update of a `MERGE SUM` column has the increment.
     pub cells: Cells,
     pub relative_columns: BTreeSet<ColumnNumber>,
-    /// Whether the write only gives its version a row. Newer versions do not inherit it.
-    pub is_provisional: bool,
-    /// Whether the write belongs to a commit that resolves conflicts.
-    pub is_resolution: bool,
-    /// Whether this is the delete or the insert of an update of the primary key.
-    pub is_key_update: bool,
     /// Whether a statement moved the row that had this key to another key.
     pub is_former_key: bool,
-    /// The row that a statement moved to this key, as it was named before the commit.
-    pub original_row: Option<RowName>,
-    /// For a delete that a cascade made, the columns of the foreign keys that cascade.
-    pub cascading_columns: BTreeSet<ColumnNumber>,
-    /// For a delete, the row that its author had.
-    pub deleted_cells: Cells,
+    /// Whether the write is a reinsert or a part of a key change.
+    pub replaces_row: bool,
 }
 
 /// Writes by schema version.
@@ -222,15 +207,9 @@ impl Oracle {
             (previous.version + 1, inherit_cells(&previous.cell_heads, &base));
         let (rows, cell_heads) = (base.rows.clone(), inherited.clone());
         let mut state = State { version, rows, base, inherited, cell_heads, ..State::default() };
-        let mut inherited_amended = inherit_cells(&previous.amended_cells, &state.base);
-        let mut amended_rows = self.collect_amended_writes(commits, version);
+        let inherited_amended = inherit_cells(&previous.amended_cells, &state.base);
+        let amended_rows = self.collect_amended_writes(commits, version);
         let written_rows = self.collect_writes(commits, version);
-        for (name, writes) in &written_rows {
-            let cells = inherited_amended.get_mut(name).into_iter().flat_map(|it| it.values_mut());
-            for amended in cells.chain(amended_rows.get_mut(name)) {
-                mark_replaced_updates(amended, writes);
-            }
-        }
         state.amended_cells = inherited_amended.clone();
         for (name, amended) in &amended_rows {
             for column in state.base.schema[&name.0].list_value_columns() {
@@ -241,16 +220,10 @@ impl Oracle {
             }
         }
         for (name, writes) in written_rows {
-            let (mut older, mut older_amended) = self.collect_older_writes(commits, version, &name);
-            mark_replaced_updates(&mut older_amended, &writes);
-            let provisional =
-                older.iter_mut().flat_map(|it| it.extract_if(.., |it| it.write.is_provisional));
-            let inserts = provisional.filter(|it| it.write.kind == WriteKind::Restore);
+            let (older, older_amended) = self.collect_older_writes(commits, version, &name);
             let amended = AmendedRow {
-                provisional_inserts: inserts.map(|it| it.commit.number).collect(),
                 older: older_amended,
                 commits: &self.commits,
-                writes: amended_rows.get(&name).cloned().unwrap_or_default(),
                 inherited: inherited_amended.get(&name).cloned().unwrap_or_default(),
             };
             let (base, heads) = (state.rows.remove(&name), find_heads(writes.iter()));
@@ -281,14 +254,8 @@ impl Oracle {
                 &state.base.schema[&name.0],
                 state.inherited.get(&name).unwrap_or(&CellHeads::new()),
             );
-            let exists = exists.filter(|_| {
-                !has_concurrent_key_update(&writes, &older)
-                    && !has_outdated_key_update(base.as_ref(), &writes, &amended)
-                    && !self.has_delete_of_rekeyed_row(commits, version, &name, &heads)
-            });
-            match exists.filter(|exists| {
-                !exists || !self.has_update_of_deleted_row(commits, &state, &name, &writes)
-            }) {
+            let is_inserted = writes.iter().any(|it| it.write.kind == WriteKind::Insert);
+            match exists.filter(|exists| !exists || base.is_some() || is_inserted) {
                 None => _ = state.conflicts.insert(Conflict::new(ConflictKind::Existence, [name])),
                 Some(false) => {}
                 Some(true) => {
@@ -302,7 +269,6 @@ impl Oracle {
                         base.as_ref(),
                         cell_heads,
                         &writes,
-                        &older,
                         &is_discarded,
                     );
                     cells.extend(table.key.iter().copied().zip(name.1.iter().cloned()));
@@ -319,9 +285,6 @@ impl Oracle {
         if state.conflicts.is_empty() {
             let violations = find_violations(&state.base.schema, &state.rows).into_iter();
             state.conflicts.extend(violations.map(|(kind, rows)| Conflict::new(kind, rows)));
-        }
-        if state.conflicts.is_empty() {
-            state.conflicts = self.list_reused_key_conflicts(commits, &state);
         }
         state
     }
@@ -360,15 +323,7 @@ impl Oracle {
         }
         let mut rows: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for ((row, target, column), amendments) in decisions {
-            let write = self.commits[target].writes.get(&version).and_then(|rows| rows.get(&row));
-            rows.entry(row).or_default().push(AmendedWrite {
-                is_former_key: write.is_some_and(|it| it.is_former_key),
-                is_moved_row: write.is_some_and(|it| it.original_row.is_some()),
-                target,
-                column,
-                is_replaced: false,
-                amendments,
-            });
+            rows.entry(row).or_default().push(AmendedWrite { target, column, amendments });
         }
         rows
     }
@@ -468,9 +423,13 @@ impl Oracle {
         }
         let observed = self.compute_observed_base(author, version);
         let older = self.compute_state(&author.list_seen(), version - 1);
-        for source in observed.base.sources.get(row).into_iter().flatten() {
+        let sources = observed.base.sources.get(row).map_or(&[][..], Vec::as_slice);
+        // A collapsed row is the same while one of its sources remains.
+        let is_remaining = |source: &&Source| list_targets(version, &source.row).contains(row);
+        let is_same = sources.iter().any(|source| is_remaining(&source));
+        for source in sources.iter().filter(|source| !is_same || is_remaining(source)) {
             let mut targets = list_targets(version, &source.row);
-            if !targets.contains(row) && (!targets.is_empty() || source.is_one_of_identical) {
+            if !targets.contains(row) && !targets.is_empty() {
                 for later in version + 1..=state.version {
                     targets =
                         targets.iter().flat_map(|target| list_targets(later, target)).collect();

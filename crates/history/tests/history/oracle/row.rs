@@ -19,10 +19,6 @@ pub struct ObservedWrite<'a> {
 /// The amended writes that concern one row.
 pub struct AmendedRow<'a> {
     pub commits: &'a [Commit],
-    /// Those of the row's own version.
-    pub writes: Vec<AmendedWrite>,
-    /// The commits that gave an older version a provisional row with the same key.
-    pub provisional_inserts: CommitSet,
     /// Those of the same key at older versions.
     pub older: Vec<AmendedWrite>,
     /// Those of older versions, for each copied cell.
@@ -71,17 +67,6 @@ pub fn find_heads<'a, 'b: 'a>(
     writes.clone().filter(|write| !writes.clone().any(|other| other.descends_from(write))).collect()
 }
 
-/// Marks the updates among `amended` that an ordinary insert among `writes` descends from.
-pub fn mark_replaced_updates(amended: &mut [AmendedWrite], writes: &[ObservedWrite]) {
-    for update in amended.iter_mut().filter(|it| it.column.is_some()) {
-        update.is_replaced |= writes.iter().any(|it| {
-            it.write.kind == WriteKind::Insert
-                && !it.write.is_key_update
-                && it.commit.ancestors.contains(&update.target)
-        });
-    }
-}
-
 /// Returns the non-key cells that merge and the columns that conflict, and updates `cell_heads`.
 pub fn merge_cells(
     amended: &AmendedRow,
@@ -89,7 +74,6 @@ pub fn merge_cells(
     base: Option<&Cells>,
     cell_heads: &mut CellHeads,
     writes: &[ObservedWrite],
-    older_writes: &[Vec<ObservedWrite>],
     is_discarded: &dyn Fn(ColumnNumber) -> bool,
 ) -> (Cells, BTreeSet<ColumnNumber>) {
     let (mut cells, mut conflicting_columns) = (Cells::new(), BTreeSet::new());
@@ -106,7 +90,6 @@ pub fn merge_cells(
         let (commits, rule) = (amended.commits, table.columns[&column].rule);
         let seen: CommitSet =
             find_heads(writes.iter()).iter().flat_map(|w| w.commit.list_seen()).collect();
-        let is_stale = |write: &&AmendedWrite| !write.is_replaced && write.is_stale(commits, &seen);
         // A reinserted cell ignores a resolution of an older conflict on the deleted row.
         let mut inherited = heads.clone();
         if find_heads(writes.iter())
@@ -123,20 +106,9 @@ pub fn merge_cells(
             amended.older.iter().filter(|it| base.is_none() && it.column == Some(column));
         let older = amended.inherited.get(&column).into_iter().flatten().chain(replaced);
         let older = older.filter(|write| write.is_stale(commits, &view));
-        let own = amended.writes.iter().filter(|write| write.column.is_none_or(|c| c == column));
         let older_inserts = list_concurrent_counters(amended, column, heads, &writes);
-        let is_base_final = amended.provisional_inserts.is_subset(&seen)
-            || find_heads(writes.iter()).iter().any(|head| head.observed_base.is_some());
-        let final_base = base.filter(|_| is_base_final);
-        let candidates =
-            find_cell_heads(column, final_base, &inherited, &writes, older.clone().count() > 0);
-        let inheritable = writes.iter().filter(|it| !it.write.is_provisional).cloned();
-        *heads = find_cell_heads(column, None, heads, &Vec::from_iter(inheritable), false);
-        // Under a rule, a write stands against the undoing of an earlier one.
-        let has_undo_conflict = match rule {
-            None => own.filter(is_stale).chain(older).any(|write| !write.is_replaced),
-            Some(_) => own.filter(is_stale).any(|write| write.is_disputed(commits, None)),
-        };
+        let candidates = find_cell_heads(column, base, &inherited, &writes, older.count() > 0);
+        *heads = find_cell_heads(column, None, heads, &writes, false);
         let find_greatest = || {
             find_heads(writes.iter())
                 .iter()
@@ -146,13 +118,15 @@ pub fn merge_cells(
         };
         let merged = match rule {
             None if is_discarded(column) && find_greatest().is_some() => find_greatest(),
-            _ if has_undo_conflict => None,
-            Some(MergeRule::Sum)
-                if has_key_update_conflict(column, base, &writes, older_writes) =>
-            {
-                None
-            }
             Some(MergeRule::Sum) => merge_counter(column, base, older_inserts, &writes),
+            None => {
+                // An update supersedes the cell of an equal insert.
+                let has_update = candidates.iter().any(|it| it.is_update);
+                let candidates = candidates
+                    .into_iter()
+                    .filter(|it| !has_update || it.is_update || it.commit.is_none());
+                select_value(commits, &Vec::from_iter(candidates), None)
+            }
             rule => select_value(commits, &candidates, rule),
         };
         match merged {
@@ -212,7 +186,7 @@ fn select_value(commits: &[Commit], heads: &[CellWrite], rule: Option<MergeRule>
             let is_equal = heads.iter().all(|head| head.value == heads[0].value);
             let readers: BTreeSet<_> =
                 heads.iter().filter(|head| head.is_relative).map(|head| head.commit).collect();
-            (is_equal && readers.len() <= 1).then(|| heads[0].value.clone())
+            heads.first().filter(|_| is_equal && readers.len() <= 1).map(|head| head.value.clone())
         }
     }
 }
@@ -245,33 +219,7 @@ fn list_concurrent_counters(
         .collect()
 }
 
-/// Returns whether a key update and a concurrent insert, at any version, both set the counter.
-fn has_key_update_conflict(
-    column: ColumnNumber,
-    base: Option<&Value>,
-    writes: &[ObservedWrite],
-    older_writes: &[Vec<ObservedWrite>],
-) -> bool {
-    let is_reset = |it: &&ObservedWrite| it.write.kind != WriteKind::Update;
-    let is_insert = |it: &&ObservedWrite| it.write.cells.contains_key(&column);
-    let resets = find_heads(writes.iter().filter(is_reset));
-    let mut all_resets = resets.clone();
-    for writes in older_writes.iter().filter(|_| base.is_some()) {
-        let mut heads = find_heads(writes.iter().filter(is_reset));
-        heads.retain(|old| {
-            !all_resets.iter().any(|it| it.commit.list_seen().contains(&old.commit.number))
-        });
-        all_resets.extend(heads);
-    }
-    all_resets.retain(|it| is_insert(it) && !resets.iter().any(|reset| it.descends_from(reset)));
-    let has_conflict = all_resets.len() > 1 && all_resets.iter().any(|it| it.write.is_key_update);
-    // A base row that the author did not have counts as an insert, whatever produced it.
-    resets.into_iter().filter(is_insert).any(|it| {
-        has_conflict || (it.write.is_key_update && it.observed_base.is_none() && base.is_some())
-    })
-}
-
-/// Adds increments. An insert, a restore or a delete resets the increments that it descends from.
+/// Adds increments. An insert or a delete resets the increments that it descends from.
 fn merge_counter(
     column: ColumnNumber,
     base: Option<&Value>,
@@ -281,9 +229,6 @@ fn merge_counter(
     let resets = find_heads(writes.iter().filter(|write| write.write.kind != WriteKind::Update));
     let inserts: Vec<_> =
         resets.iter().copied().filter(|reset| reset.write.kind != WriteKind::Delete).collect();
-    if inserts.len() > 1 && inserts.iter().any(|insert| insert.write.kind == WriteKind::Restore) {
-        return None;
-    }
     let increments = writes.iter().filter(|write| {
         write.write.kind == WriteKind::Update
             && !resets.iter().any(|reset| reset.descends_from(write))

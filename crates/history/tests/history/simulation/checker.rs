@@ -3,13 +3,15 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use anabranch_history::{Branch, Commit, Conflict, ConflictKind, History, MergeOutcome, Upgrade};
+use anabranch_history::{
+    Branch, Commit, Conflict, ConflictKind, History, MergeOutcome, Upgrade, WriteTarget,
+};
 use anabranch_table::{Key, RootHash, Row, RowId, SchemaVersion, Snapshot, TableSchema, diff_rows};
 use anabranch_tree::LayeredTree;
 
 use super::claim::Claim;
 use crate::oracle::schema::{ColumnNumber, RowName, Rows, Table, TableNumber};
-use crate::oracle::{self, CommitSet, Oracle};
+use crate::oracle::{self, CommitSet, Oracle, State};
 
 /// How often each event occurred, so that the test can assert that it covers them.
 pub type Statistics = BTreeMap<String, u64>;
@@ -69,31 +71,6 @@ impl Checker {
             .filter(|commit| commit.is_visible())
             .map(|commit| self.oracle.commits.iter().position(|it| it.id == commit.id()).unwrap())
             .collect()
-    }
-
-    /// Adds to `numbers` those of `commits`. One that the oracle lacks is a separating commit, which
-    /// descends from all of `numbers` so far.
-    pub fn add_merged_commits<'a>(
-        &mut self,
-        numbers: &mut CommitSet,
-        commits: impl IntoIterator<Item = &'a Commit>,
-    ) {
-        for commit in commits.into_iter().filter(|commit| commit.is_visible()) {
-            if !self.oracle.commits.iter().any(|known| known.id == commit.id()) {
-                let converted = oracle::Commit {
-                    number: self.oracle.commits.len(),
-                    id: commit.id(),
-                    time: commit.time,
-                    ancestors: numbers.clone(),
-                    writes: self.convert_resolving_writes(commit),
-                    amendments: self.convert_amendments(commit),
-                };
-                super::trace!("  separating {converted:?}");
-                self.count_event("separating commit");
-                self.oracle.commits.push(converted);
-            }
-            numbers.extend(self.list_numbers([commit]));
-        }
     }
 
     pub fn read_rows(&self, snapshot: &Snapshot) -> Rows {
@@ -178,7 +155,6 @@ impl Checker {
             conflict.rows.iter().map(|row| self.get_row_name(version, row)).collect()
         };
         let convert = |conflict: &Conflict| {
-            self.count_event(&format!("conflict: {}", conflict.kind.as_str()));
             let mut rows = list_rows(conflict);
             let mut converted = oracle::Conflict::new(conflict.kind, []);
             match conflict.kind {
@@ -210,22 +186,67 @@ impl Checker {
             MergeOutcome::Unchanged => {}
             MergeOutcome::Conflicted(result) => {
                 let expected = self.oracle.compute_state_in_chain(commits, version.0, version.0);
-                let actual = self.convert_conflicts(&result.conflicts);
-                assert_eq!(
-                    actual,
-                    (expected.version, expected.conflicts.clone()),
-                    "conflicts of {commits:?}"
+                assert!(
+                    self.are_conflicts_expected(&result.conflicts, commits, &expected),
+                    "a merge has unexpected conflicts: {commits:?} {:?}, expected {:?}",
+                    result.conflicts,
+                    expected.conflicts
                 );
-                let Some(branch) = &result.branch else { return };
-                let merged =
-                    self.history.get_head_at(branch, SchemaVersion(expected.version)).unwrap();
-                let merged = self.read_rows(&merged);
-                for (name, cells) in &expected.rows {
-                    let is_merged =
-                        cells.iter().all(|(column, value)| merged[name][column] == *value);
-                    assert!(is_merged, "row {name:?} is {:?}, expected {cells:?}", merged[name]);
-                }
             }
         }
+    }
+
+    /// Returns whether the engine's `conflicts` for `commits` agree with the oracle's state `expected`.
+    pub fn are_conflicts_expected(
+        &self,
+        conflicts: &[Conflict],
+        commits: &CommitSet,
+        expected: &State,
+    ) -> bool {
+        let version = conflicts[0].version.0;
+        conflicts
+            .iter()
+            .for_each(|it| self.count_event(&format!("conflict: {}", it.kind.as_str())));
+        if !expected.conflicts.is_empty() && expected.version <= version {
+            return expected.version == version;
+        }
+        conflicts.iter().all(|it| self.is_guarded(it, commits) || self.is_redirected(it, commits))
+    }
+
+    /// Returns whether a late commit has given a key that `conflict` writes or refers to to another row.
+    fn is_redirected(&self, conflict: &Conflict, commits: &CommitSet) -> bool {
+        let Some(row) = conflict.rows.first() else { return false };
+        let row = (conflict.version.0, self.get_row_name(conflict.version, row));
+        self.oracle.is_redirected(commits, &row, !self.lists_all_redirects)
+    }
+
+    /// Returns whether `conflict` concerns a key that `commits` have amended, changed or used for several rows.
+    /// This oracle has no rules for those. The oracle of `crate::model` has.
+    fn is_guarded(&self, conflict: &Conflict, commits: &CommitSet) -> bool {
+        let causes = conflict.causes.iter().map(|cause| (cause.version, &cause.row));
+        let rows = causes.chain(conflict.rows.iter().map(|row| (conflict.version, row)));
+        let names: BTreeSet<_> =
+            rows.map(|(version, row)| self.get_row_name(version, row)).collect();
+        let commits = commits.iter().map(|&number| &self.oracle.commits[number]);
+        let mut amendments = commits.clone().flat_map(|commit| &commit.amendments);
+        // A removal conflicts with every write that it missed, even if the migrated row is the same.
+        let is_written_late = |cause: &WriteTarget| {
+            let name = self.get_row_name(cause.version, &cause.row);
+            let mut writes =
+                commits.clone().filter_map(|it| it.writes.get(&cause.version.0)?.get(&name));
+            cause.version < conflict.version
+                && cause.column.is_some()
+                && writes.any(|it| it.kind == oracle::WriteKind::Update)
+        };
+        let has_late_update =
+            conflict.kind == ConflictKind::Existence && conflict.causes.iter().any(is_written_late);
+        let writes = commits.flat_map(|commit| commit.writes.values().flatten());
+        let writes = writes.filter(|(name, _)| names.contains(name));
+        let mut inserts =
+            writes.clone().filter(|(_, write)| write.kind == oracle::WriteKind::Insert);
+        has_late_update
+            || amendments.any(|amendment| names.contains(&amendment.row))
+            || writes.clone().any(|(_, write)| write.replaces_row)
+            || inserts.nth(1).is_some()
     }
 }

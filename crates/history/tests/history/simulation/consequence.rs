@@ -2,15 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_history::{Commit, Conflict, ConflictKind};
+use anabranch_history::{Commit, Conflict};
 use anabranch_table::{RowId, SchemaVersion};
 use itertools::Itertools;
 
 use super::checker::Checker;
 use crate::oracle::CommitSet;
 use crate::oracle::consequence::{Consequences, VersionedRow};
-
-const REINSERT_MESSAGE: &str = "concurrently inserted again";
 
 /// The unaccepted consequences of one merge at each migration, up to the first that must stop it.
 #[derive(Debug)]
@@ -77,42 +75,6 @@ impl ExpectedConsequences {
     }
 }
 
-/// Returns whether `conflicts` of `commits` are about redirected keys, and asserts that they can be,
-/// and that they hide no conflict of their version or an older one in a chain up to `newest`.
-#[track_caller]
-pub fn check_redirects(
-    checker: &Checker,
-    commits: &CommitSet,
-    conflicts: &[Conflict],
-    newest: SchemaVersion,
-) -> bool {
-    let is_redirect = |it: &&Conflict| {
-        it.kind == ConflictKind::UntracedMove
-            && (it.message.ends_with("because of a late commit")
-                || it.message.contains(REINSERT_MESSAGE))
-    };
-    for Conflict { version, rows, message, .. } in conflicts.iter().filter(is_redirect) {
-        let row = (version.0, checker.get_row_name(*version, &rows[0]));
-        if message.contains(REINSERT_MESSAGE) {
-            assert!(
-                checker.oracle.has_missed_delete(commits, newest.0, &row),
-                "unexpected conflict: {message}"
-            );
-            continue;
-        }
-        assert!(
-            checker.oracle.is_redirected(commits, &row, !checker.lists_all_redirects),
-            "unexpected conflict: {message}"
-        );
-        checker.count_event("redirected key");
-    }
-    let Some(first) = conflicts.first().filter(is_redirect) else { return false };
-    assert!(conflicts.iter().all(|it| is_redirect(&it)), "unexpected conflicts: {conflicts:?}");
-    let expected = checker.oracle.compute_state_in_chain(commits, first.version.0, newest.0);
-    assert!(expected.conflicts.is_empty(), "{conflicts:?} hide {:?}", expected.conflicts);
-    true
-}
-
 /// Asserts that the merge from `existing` to `merged` has redirected no reference at any version up
 /// to `version`.
 #[track_caller]
@@ -126,22 +88,6 @@ pub fn check_references(
     let [old, new] = [existing, merged].map(|it| oracle.list_redirected_references(it, version.0));
     let redirected = Vec::from_iter(new.difference(&old));
     assert!(redirected.is_empty(), "the merge of {merged:?} redirects {redirected:?}");
-}
-
-/// Asserts that the merge from `existing` to `merged` has accepted no delete that a concurrent insert of
-/// its row missed. See [`crate::oracle::Oracle::list_missed_deletes`].
-#[track_caller]
-pub fn check_deletes(
-    checker: &Checker,
-    [existing, merged]: [&CommitSet; 2],
-    version: SchemaVersion,
-    get_arrival_version: impl Fn(usize) -> u32,
-) {
-    let [old, new] = [existing, merged]
-        .map(|it| checker.oracle.list_missed_deletes(it, version.0, &get_arrival_version));
-    // The rule excludes bulk writes.
-    let missed = Vec::from_iter(new.difference(&old).filter(|_| checker.lists_all_redirects));
-    assert!(missed.is_empty(), "the merge of {merged:?} misses the deletes of {missed:?}");
 }
 
 fn convert_rows<'a>(

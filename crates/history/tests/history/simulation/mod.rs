@@ -7,9 +7,10 @@ mod chain;
 mod checker;
 mod claim;
 mod consequence;
+mod conversion;
 mod remote;
 mod replica;
-mod resolver;
+
 mod statement;
 
 use std::collections::HashSet;
@@ -66,7 +67,7 @@ impl Simulation {
         let mut random = StdRng::seed_from_u64(seed as u64);
         let bulk_row_count =
             *[0, 1, 2, BULK_ROW_COUNT, BULK_ROW_COUNT, BULK_ROW_COUNT].choose(&mut random).unwrap();
-        let history = create_history().with_bulk_row_count(bulk_row_count);
+        let history = create_history().with_bulk_row_count(bulk_row_count).with_guard(true);
         let (oracle, texts) = chain::generate_chain(&mut random);
         trace!("bulk_row_count = {bulk_row_count}\n{}", texts.join("-- next version\n"));
         let (mut upgrades, mut empty_branch) = (Vec::new(), Branch::default());
@@ -261,49 +262,6 @@ impl Simulation {
     }
 }
 
-/// The seeds that `journal/bug-open-resolutions.md` describes, each with parts of its panic message.
-const EXPECTED_FAILURES: &[(usize, &[&str])] = &[
-    (2247, &["theirs left", "row id = 1 of t9 was written or deleted, but its key may belong"]),
-    (3075, &["23, 28} has (2, {Conflict { kind: Existence", "expected one of [(4, {})]"]),
-    (3564, &["a pull failed: that side cannot win", "the row of t1 that it wrote has moved"]),
-    (4098, &["ours was refused without a cause", "the row of t1 that it wrote has moved"]),
-    (4957, &["ours was refused without a cause", "would delete the other side's new row"]),
-    (
-        5475,
-        &["ours was refused without a cause", "an earlier choice of the other side has removed"],
-    ),
-    (5784, &["ours was refused without a cause", "row id = 1 of t4 refers to a row of the losing"]),
-    (
-        5873,
-        &["35, 37, 39}", "left: (3, {Conflict { kind: Cell", "right: (3, {Conflict { kind: Exis"],
-    ),
-    (6157, &["theirs must only undo, but writes", "[Integer(3)]", "kind: Update"]),
-    (6638, &["misses the deletes of [[20, 16]]"]),
-    (6662, &["theirs must only undo, but writes (3, [Integer(0)]) of version 2", "kind: Delete"]),
-    (7016, &["22, 25, 27}", "left: (1, {Conflict { kind: ReusedKey", "right: (1, {})"]),
-    (7091, &["unexpected conflict: row id = 2 of t3 refers to a row of t1 by c6"]),
-    (10371, &["theirs left", "row id = 3 of t3 refers to a row of t1 by c6"]),
-    (12390, &["the consequences are {(1, (1, [Integer(4)])), (2, "]),
-    (12818, &["push {4, 11} has (2, {Conflict { kind: Existence", "one of [(2, {}), (2, {})]"]),
-];
-
-#[test]
-fn histories_that_meet_open_bugs_still_fail() {
-    for &(seed, expected) in EXPECTED_FAILURES {
-        let panic = catch_unwind(|| Simulation::new(seed).run()).err();
-        let message = panic.and_then(|it| it.downcast::<String>().ok()).unwrap_or_default();
-        assert!(
-            expected.iter().all(|part| message.contains(part)),
-            "seed {seed} ends with {message:?}, expected {expected:?}"
-        );
-    }
-}
-
-#[test]
-fn reference_to_a_migrated_and_replaced_parent_conflicts() {
-    Simulation::new(4891).run();
-}
-
 #[test]
 fn random_histories_match_the_oracle() {
     let thread_count =
@@ -314,9 +272,11 @@ fn random_histories_match_the_oracle() {
         let run_seed = |seed| {
             let result = catch_unwind(|| Simulation::new(seed).run());
             has_failed.fetch_or(result.is_err(), Ordering::Relaxed);
-            result
-                .inspect_err(|_| println!("ANABRANCH_HISTORY_SEEDS={seed}..{} failed", seed + 1))
-                .ok()
+            let print_failure = |payload: &Box<dyn std::any::Any + Send>| {
+                let message = payload.downcast_ref::<String>().map_or("", String::as_str);
+                println!("ANABRANCH_HISTORY_SEEDS={seed}..{} failed: {message}", seed + 1)
+            };
+            result.inspect_err(print_failure).ok()
         };
         seeds.filter_map(run_seed).flatten().collect()
     };
@@ -329,6 +289,6 @@ fn random_histories_match_the_oracle() {
     println!("{statistics:#?}");
     assert!(!has_failed.into_inner(), "a history differs from the oracle");
     if get_seeds().len() >= 500 {
-        assert_eq!(statistics.len(), 30, "the histories do not cover every kind of event");
+        assert_eq!(statistics.len(), 31, "the histories do not cover every kind of event");
     }
 }

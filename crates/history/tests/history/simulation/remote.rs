@@ -3,7 +3,7 @@
 use anabranch_base::Record;
 use anabranch_history::{
     Branch, Commit, ConflictKind, Entry, History, MergeOutcome, MergeRequest, Push, PushResult,
-    SeparationOptions, Upgrade, WriteIndex,
+    Upgrade, WriteIndex,
 };
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{VisitTrees, persist_trees};
@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 
 use super::checker::Checker;
 use super::claim::Claim;
-use super::consequence::{ExpectedConsequences, check_deletes, check_redirects, check_references};
+use super::consequence::{ExpectedConsequences, check_references};
 use crate::oracle::CommitSet;
 
 /// No clone uses this time, so an entry of a remote never equals an unpublished entry of a clone.
@@ -24,19 +24,6 @@ pub struct RemoteState {
     pub branch: Branch,
     pub commits: CommitSet,
     index: WriteIndex,
-}
-
-impl RemoteState {
-    /// Returns the commits that the remote adds when it merges `push` into this state.
-    fn list_separating_commits(&self, checker: &Checker, push: &Push) -> Vec<Commit> {
-        let request = MergeRequest {
-            commits: &push.commits,
-            separation: Some(&SeparationOptions::for_remote(&self.branch, false)),
-            checks_late_commits: true,
-            ..MergeRequest::default()
-        };
-        checker.remote_history.merge_and_separate(&self.branch, &self.index, request).unwrap().1
-    }
 }
 
 pub struct Remote {
@@ -188,8 +175,6 @@ impl Remote {
                     std::slice::from_ref(entry),
                 ),
             };
-            let commits = entry.commits.iter().map(|accepted| &accepted.commit);
-            checker.add_merged_commits(&mut self.get_state().commits.clone(), commits);
             let commits: Vec<_> = entry.commits.iter().map(|it| it.commit.clone()).collect();
             ExpectedConsequences::new(
                 checker,
@@ -201,10 +186,6 @@ impl Remote {
             let existing = &self.get_state().commits;
             let merged = existing | &checker.list_numbers(&commits);
             check_references(checker, existing, &merged, self.get_version());
-            check_deletes(checker, [existing, &merged], self.get_version(), |number| {
-                let state = self.states.iter().find(|state| state.commits.contains(&number));
-                state.map_or(self.get_version(), |state| state.branch.get_version()).0
-            });
             self.append_entry(checker, entry, branch);
         }
         self.staged = outcome.staged;
@@ -230,7 +211,7 @@ impl Remote {
                 let state = &self.states[*entry_index as usize];
                 let unlogged = claim.filter(|claim| !claim.guard.has_matched_rows);
                 assert_eq!(&pushed - &state.commits, unlogged.iter().map(|it| it.number).collect());
-                // A separating commit can follow the claim in its entry.
+
                 if let Some(claim) = claim {
                     let mut earlier = list_earlier(state, claim);
                     earlier.retain(|&it| {
@@ -240,23 +221,13 @@ impl Remote {
                 }
                 return true;
             }
-            PushResult::Conflicted(conflicts)
-                if conflicts[0].kind == ConflictKind::KeyCollision =>
-            {
-                assert!(push.prepared.is_some(), "the remote did not separate {conflicts:?}");
-                return false;
-            }
             PushResult::Conflicted(conflicts) if !conflicts[0].consequences.is_empty() => {
                 let expected: Vec<_> = (self.states[first_index..].iter())
                     .map(|it| {
-                        let commits =
-                            [push.commits.clone(), it.list_separating_commits(checker, push)]
-                                .concat();
-                        checker.add_merged_commits(&mut it.commits.clone(), &commits);
                         ExpectedConsequences::new(
                             checker,
                             &it.commits,
-                            &commits,
+                            &push.commits,
                             self.get_version(),
                         )
                     })
@@ -268,46 +239,30 @@ impl Remote {
                 );
                 return false;
             }
-            PushResult::Conflicted(conflicts)
-                if check_redirects(
-                    checker,
-                    &(&self.get_state().commits | &pushed),
-                    conflicts,
-                    self.get_version(),
-                ) =>
-            {
-                return false;
-            }
-            PushResult::Conflicted(conflicts) => checker.convert_conflicts(conflicts),
+            PushResult::Conflicted(conflicts) => conflicts,
             PushResult::Failed(error) => panic!("a valid push failed: {error}"),
         };
-        let is_stale = conflicts.1.iter().all(|conflict| conflict.kind == ConflictKind::StaleRead);
-        let list_conflicts = |state: &RemoteState| {
-            let last_version = version + u32::from(self.staged.is_some());
-            let added = state.list_separating_commits(checker, push);
-            let mut commits = &state.commits | &pushed;
-            checker.add_merged_commits(&mut commits, &added);
+        let is_stale = conflicts.iter().all(|conflict| conflict.kind == ConflictKind::StaleRead);
+        let is_expected = |state: &RemoteState| {
+            let (commits, last_version) =
+                (&state.commits | &pushed, version + u32::from(self.staged.is_some()));
             let merged = checker.oracle.compute_state_in_chain(&commits, last_version, version);
-            if let Some(claim) = find_claim(checker, push).filter(|_| merged.version >= version) {
-                let older = added
-                    .iter()
-                    .filter(|it| it.get_oldest_written_version() < Some(self.get_version()));
-                let earlier = &list_earlier(state, claim) | &checker.list_numbers(older);
+            if let Some(claim) = claim.filter(|_| merged.version >= version) {
+                let earlier = list_earlier(state, claim);
                 let taken_rows = claim.find_taken_rows(checker, &earlier);
-                if !taken_rows.is_empty() {
-                    return (version, taken_rows);
-                }
                 // The engine may call a claim stale whenever it has missed a commit.
-                if is_stale && earlier != checker.oracle.commits[claim.number].ancestors {
-                    return conflicts.clone();
+                if (!taken_rows.is_empty()
+                    && checker.convert_conflicts(conflicts) == (version, taken_rows))
+                    || (is_stale && earlier != checker.oracle.commits[claim.number].ancestors)
+                {
+                    return true;
                 }
             }
-            (merged.version, merged.conflicts.clone())
+            checker.are_conflicts_expected(conflicts, &commits, &merged)
         };
-        let expected: Vec<_> = self.states[first_index..].iter().map(list_conflicts).collect();
         assert!(
-            expected.contains(&conflicts),
-            "push {pushed:?} has {conflicts:?}, expected one of {expected:?}"
+            self.states[first_index..].iter().any(is_expected),
+            "a push has unexpected conflicts: {pushed:?} {conflicts:?}"
         );
         false
     }

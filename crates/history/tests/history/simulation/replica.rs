@@ -1,30 +1,26 @@
 //! A clone: it commits, migrates, pulls, merges other clones' work and resolves conflicts.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 
+use anabranch_history::resolve::ResolveOptions;
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitKind, ConflictedMerge, HistoryError, LogTimeline,
-    MergeOutcome, MergeRequest, Parent, SeparationOptions, Side, TableWrites, Upgrade,
+    Branch, Changeset, Commit, CommitContent, CommitKind, HistoryError, LogTimeline, MergeOutcome,
+    MergeRequest, Parent, Side, TableWrites, Upgrade, WriteKind,
 };
-use anabranch_sql::{Engine, ReadColumns, RowOrigin, Transaction};
-use anabranch_table::{ColumnId, ForeignKeyAction, MergeRule, SchemaVersion, Value};
+use anabranch_sql::{Engine, Transaction};
+use anabranch_table::SchemaVersion;
 use itertools::Itertools;
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::checker::{Checker, find_column};
+use super::checker::Checker;
 use super::claim::{Claim, Execution};
-use super::consequence::{ExpectedConsequences, check_redirects};
+use super::consequence::ExpectedConsequences;
 use super::remote::{Remote, replay_entries};
-use super::resolver::Resolver;
 use super::statement::{generate_query, generate_statement};
 use crate::fixture::{describe_commit, merge};
-use crate::oracle::schema::{Cells, Table, to_integer};
-use crate::oracle::{self, CommitSet, RowWrite, WriteKind, Writes};
-
-/// Each round writes a row of every conflict, and generated databases have few rows.
-const MAX_RESOLUTION_ROUND_COUNT: usize = 100;
+use crate::oracle::{self, CommitSet};
 
 #[derive(Clone)]
 pub struct Replica {
@@ -53,12 +49,8 @@ pub fn find_tips(commits: &[Commit]) -> impl Iterator<Item = Parent> {
 }
 
 /// Creates the commit in the engine's form and in the oracle's. Its nonce is its number.
-fn create_commit(
-    checker: &mut Checker,
-    content: CommitContent,
-    ancestors: &CommitSet,
-    writes: Writes,
-) -> Commit {
+fn create_commit(checker: &mut Checker, content: CommitContent, ancestors: &CommitSet) -> Commit {
+    let writes = checker.convert_writes(&content);
     let (number, ancestors) = (checker.oracle.commits.len(), ancestors.clone());
     super::trace!("  commit {number} at time {} after {ancestors:?}: {writes:?}", content.time);
     let commit = Commit::new(CommitContent { nonce: number as u64, ..content });
@@ -73,29 +65,6 @@ fn create_commit(
         amendments,
     });
     commit
-}
-
-pub fn create_write(kind: WriteKind, cells: Cells) -> RowWrite {
-    RowWrite {
-        kind,
-        cells,
-        relative_columns: BTreeSet::new(),
-        is_provisional: false,
-        is_resolution: false,
-        is_key_update: false,
-        is_former_key: false,
-        original_row: None,
-        cascading_columns: BTreeSet::new(),
-        deleted_cells: Cells::new(),
-    }
-}
-
-/// Returns the value that an update from `before` to `after` has in the oracle.
-pub fn compute_written_value(table: &Table, column: usize, before: &Value, after: &Value) -> Value {
-    match table.columns[&column].rule {
-        Some(MergeRule::Sum) => Value::Integer(to_integer(after) - to_integer(before)),
-        _ => after.clone(),
-    }
 }
 
 impl Replica {
@@ -164,72 +133,13 @@ impl Replica {
         }
         checker.count_event(if bulk_tables.is_empty() { "listed commit" } else { "bulk commit" });
 
-        let (after, mut writes) = (checker.read_rows(snapshot), Writes::new());
-        for name in before.rows.keys().chain(after.keys()) {
-            let (table, row) = (&schema[&name.0], checker.get_row_id(version, name));
-            let mut write = match (before.rows.get(name), after.get(name)) {
-                (before, after) if before == after => continue,
-                (before, None) => {
-                    let mut write = create_write(WriteKind::Delete, Cells::new());
-                    write.deleted_cells = before.unwrap().clone();
-                    write
-                }
-                (None, Some(after)) => create_write(WriteKind::Insert, after.clone()),
-                (Some(before), Some(after)) => {
-                    let changed = after.iter().filter(|(column, value)| before[column] != **value);
-                    let cells = changed.map(|(&c, value)| {
-                        (c, compute_written_value(table, c, &before[&c], value))
-                    });
-                    create_write(WriteKind::Update, cells.collect())
-                }
-            };
-            let mut read = reads.get_read_columns(&row);
-            let definition = snapshot.schema.require_table(row.table).unwrap();
-            let origin = reads.get_origin(&row).map(|origin| match origin {
-                RowOrigin::Key(key) => {
-                    let has_key = |it: &&(_, _)| {
-                        it.0 == name.0 && checker.get_row_id(version, it).key == *key
-                    };
-                    before.rows.keys().find(has_key).cloned()
-                }
-                RowOrigin::Inserted => None,
-            });
-            let is_moved =
-                read.has_former_key() && (write.kind != WriteKind::Insert || origin != Some(None));
-            if bulk_tables.contains(&row.table) {
-                read = reads.get_table_columns(row.table);
-                read.assignment.extend(is_moved.then_some(ReadColumns::FORMER_KEY));
-            }
-            read.assignment.retain(|id| is_moved || !definition.primary_key.contains(id));
-            write.original_row = origin.flatten().filter(|_| write.kind != WriteKind::Delete);
-            let get_number =
-                |id: &ColumnId| find_column(table, &definition.get_column(*id).unwrap().name);
-            let columns = read.filter.iter().chain(&read.assignment);
-            let columns = columns.filter(|id| !ReadColumns::PSEUDOCOLUMNS.contains(id));
-            write.relative_columns.extend(columns.map(get_number));
-            let is_logged = |id: &ColumnId| read.assignment.contains(id);
-            write.is_former_key =
-                write.kind != WriteKind::Insert && is_logged(&ReadColumns::FORMER_KEY);
-            write.is_key_update = match write.kind {
-                WriteKind::Insert => definition.primary_key.iter().any(is_logged),
-                kind => {
-                    kind == WriteKind::Delete
-                        && (write.is_former_key || is_logged(&ReadColumns::LEGACY_FORMER_KEY))
-                }
-            };
-            if write.kind == WriteKind::Delete && is_logged(&ReadColumns::CASCADED_CHILD) {
-                let keys = definition.foreign_keys.iter();
-                let keys = keys.filter(|it| it.on_delete == ForeignKeyAction::Cascade);
-                write.cascading_columns.extend(keys.flat_map(|it| &it.columns).map(get_number));
-            }
-            writes.entry(version.0).or_default().insert(name.clone(), write);
-        }
+        let after = checker.read_rows(snapshot);
         let content = CommitContent {
             kind,
             changesets: Vec::from_iter(changeset),
             ..self.describe_commit(remote, random, &self.pending)
         };
-        let commit = create_commit(checker, content, &self.commits, writes);
+        let commit = create_commit(checker, content, &self.commits);
         self.commits.insert(commit.nonce as usize);
         self.pending.push(commit.clone());
         if is_claim {
@@ -348,15 +258,18 @@ impl Replica {
         let recent = commits.iter().rev().filter(|commit| commit.is_visible()).take(5);
         let Some(reverted) = recent.choose(random) else { return };
         let head = self.build_whole_head(checker, remote);
-        let amendments = checker.history.list_reverting_amendments(
+        let amendments = checker.history.create_revert(
             &head,
             &LogTimeline::default(),
             std::slice::from_ref(reverted),
         );
-        let Ok(amendments) = amendments.unwrap() else { return };
+        let Ok((amendments, _)) = amendments.unwrap() else { return };
+        if amendments.is_empty() {
+            return;
+        }
         let content =
             CommitContent { amendments, ..self.describe_commit(remote, random, &self.pending) };
-        let commits = [create_commit(checker, content, &self.commits, Writes::new())];
+        let commits = [create_commit(checker, content, &self.commits)];
         let numbers = &self.commits | &checker.list_numbers(&commits);
         let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
         let outcome = checker.history.merge(&head, &LogTimeline::default(), request).unwrap();
@@ -421,108 +334,84 @@ impl Replica {
     ) -> Result<Option<Self>, HistoryError> {
         let Incoming { commits, upgrades, .. } = incoming;
         let (history, timeline) = (checker.history.clone(), LogTimeline::default());
-        let mut missing = history.list_missing_commits(start, &timeline, commits)?;
-        let (mut numbers, mut separating_commits) = (self.commits.clone(), Vec::new());
-        // Otherwise the remote has to separate the rows.
-        if random.random_bool(0.7) {
-            let separation = SeparationOptions {
-                branch_parents: self.describe_commit(remote, random, &self.pending).parents,
-                kind: CommitKind::Regular,
-                keeps_incoming_keys: random.random_bool(0.3),
-                max_collision_count: usize::MAX,
+        let pending = history.list_missing_commits(start, &timeline, commits)?;
+        let request = MergeRequest {
+            commits: &pending,
+            upgrades,
+            checks_late_commits: true,
+            keeps_conflicted_rows: true,
+            ..MergeRequest::default()
+        };
+        let mut merged = Self { pending: pending.clone(), head: start.clone(), ..self.clone() };
+        let mut outcome = history.merge(start, &timeline, request)?;
+        merged.check_merge(checker, &outcome, self.head.get_version());
+        if matches!(outcome, MergeOutcome::Conflicted(_)) {
+            let header = CommitContent {
+                nonce: checker.oracle.commits.len() as u64,
+                ..self.describe_commit(remote, random, &[&self.pending[..], &pending].concat())
             };
-            let request = MergeRequest {
-                commits: &missing,
-                upgrades,
-                separation: Some(&separation),
-                ..MergeRequest::default()
+            let winner = *[Side::Ours, Side::Theirs].choose(random).unwrap();
+            let options = ResolveOptions {
+                header: &header,
+                incoming_side: incoming.side,
+                // A pull is resolved with only what the remote knows of it.
+                incoming_branch: (incoming.side == Side::Theirs).then_some(incoming.branch),
+                is_unattended: false,
             };
-            let (_, added) = history.merge_and_separate(start, &timeline, request)?;
-            checker.add_merged_commits(&mut numbers, &added);
-            separating_commits.extend(added.iter().map(Commit::id));
-            missing.extend(added);
+            super::trace!("  {winner:?} wins");
+            let resolved =
+                history.resolve_conflicts(start, &timeline, request, &options, |_| Some(winner))?;
+            if let MergeOutcome::Conflicted(result) = &resolved.outcome {
+                // Only the clone's own migration can fail on the remote's rows.
+                let is_own_upgrade =
+                    result.conflicts[0].version >= start.get_version() && !upgrades.is_empty();
+                let is_pull_by_theirs = (winner, incoming.side) == (Side::Theirs, Side::Ours);
+                assert!(!is_pull_by_theirs || is_own_upgrade, "theirs left {:?}", result.conflicts);
+                checker.count_event("stopped resolution");
+                return Ok(None);
+            }
+            let content = CommitContent::clone(&resolved.commit.unwrap());
+            let writes = content.changesets.iter().flat_map(Changeset::list_row_writes);
+            assert!(
+                { writes }.all(|(_, it)| matches!(it.kind, WriteKind::Copy(_))),
+                "a choice writes a row"
+            );
+            checker.count_event(&if content.changesets.is_empty() {
+                format!("resolution: {winner:?}")
+            } else {
+                "renumbering".into()
+            });
+            let commit = create_commit(checker, content, &self.commits);
+            merged.commits.insert(commit.nonce as usize);
+            merged.pending.push(commit);
+            outcome = resolved.outcome;
+            merged.check_merge(checker, &outcome, self.head.get_version());
         }
-        let mut content =
-            self.describe_commit(remote, random, &[&self.pending[..], &missing].concat());
-        // The commit's ID changes in each round, so it must not break a tie of `MERGE LATEST`.
-        content.time += checker.oracle.commits.len() as i64 + 1;
-        let mut resolver = Resolver::new(random);
-        for _ in 0..MAX_RESOLUTION_ROUND_COUNT {
-            let mut merged = Self {
-                pending: missing.clone(),
-                commits: numbers.clone(),
-                head: start.clone(),
-                ..self.clone()
-            };
-            let mut resolving_commit = None;
-            if !resolver.resolution.is_empty() {
-                let mut content = resolver.resolution.to_commit_content(content.clone());
-                history.compact_amendments(&checker.empty_branch, &mut content.amendments)?;
-                let mut writes = checker.convert_resolving_writes(&content);
-                let rows = writes.values_mut().flat_map(|rows| rows.values_mut());
-                rows.for_each(|write| write.is_resolution = true);
-                let commit = create_commit(checker, content, &numbers, writes);
-                resolving_commit = Some(commit.id());
-                merged.commits.insert(commit.nonce as usize);
-                merged.pending.push(commit);
-            }
-            let request = MergeRequest {
-                commits: &merged.pending,
-                upgrades,
-                checks_late_commits: true,
-                keeps_conflicted_rows: true,
-                ..MergeRequest::default()
-            };
-            let outcome = history.merge(start, &timeline, request)?;
-            let existing = &merged.commits - &checker.list_numbers(&merged.pending);
-            let consequences =
-                ExpectedConsequences::new(checker, &existing, &merged.pending, start.get_version());
-            let has_consequences = match &outcome {
-                MergeOutcome::Conflicted(result)
-                    if check_redirects(
-                        checker,
-                        &merged.commits,
-                        &result.conflicts,
-                        self.head.get_version(),
-                    ) =>
-                {
-                    consequences.check_absence_until(result.conflicts[0].version);
-                    true
-                }
-                MergeOutcome::Conflicted(result) => {
-                    consequences.check_causes(checker, &result.conflicts)
-                }
-                _ => consequences.check_causes(checker, &[]),
-            };
-            if !has_consequences {
-                checker.check_outcome(&outcome, &merged.commits, self.head.get_version());
-            }
-            match outcome {
-                MergeOutcome::Merged(result) => {
-                    return Ok(Some(Self { head: result.branch, ..merged }));
-                }
-                MergeOutcome::Unchanged => return Ok(Some(merged)),
-                MergeOutcome::Conflicted(result) => {
-                    let merge = ConflictedMerge {
-                        history: &history,
-                        branch: start,
-                        timeline: &timeline,
-                        request,
-                        resolving_commit,
-                        separating_commits: &separating_commits,
-                        merged: result.branch.as_ref().unwrap(),
-                        incoming_side: incoming.side,
-                        // A pull is resolved with only what the remote knows of it.
-                        incoming_branch: (incoming.side == Side::Theirs).then_some(incoming.branch),
-                        has_unmerged_writes: false,
-                        has_shared_commits: false,
-                    };
-                    if !resolver.resolve(checker, random, &merge, &result.conflicts)? {
-                        return Ok(None);
-                    }
-                }
-            }
+        if let MergeOutcome::Merged(result) = outcome {
+            merged.head = result.branch;
         }
-        panic!("{MAX_RESOLUTION_ROUND_COUNT} rounds of resolution left conflicts");
+        Ok(Some(merged))
+    }
+
+    /// Asserts that `outcome` is that of merging the pending commits into the head, and upgrading to `version`.
+    fn check_merge(&self, checker: &Checker, outcome: &MergeOutcome, version: SchemaVersion) {
+        let existing = &self.commits - &checker.list_numbers(&self.pending);
+        let consequences =
+            ExpectedConsequences::new(checker, &existing, &self.pending, self.head.get_version());
+        let has_consequences = match outcome {
+            MergeOutcome::Conflicted(result)
+                if result.conflicts.iter().all(|it| it.consequences.is_empty()) =>
+            {
+                consequences.check_absence_until(result.conflicts[0].version);
+                false
+            }
+            MergeOutcome::Conflicted(result) => {
+                consequences.check_causes(checker, &result.conflicts)
+            }
+            _ => consequences.check_causes(checker, &[]),
+        };
+        if !has_consequences {
+            checker.check_outcome(outcome, &self.commits, version);
+        }
     }
 }

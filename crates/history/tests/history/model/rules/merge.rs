@@ -135,11 +135,14 @@ impl Oracle {
                     address.table == write.target.address.table && row.creations == seen.creations
                 };
                 let ancestors = log.commits[write.commit].ancestors;
-                let is_unchanged =
-                    self.list_path_writes(commits, seen) == self.list_path_writes(ancestors, seen);
+                let is_derived =
+                    seen.path.last().unwrap().address.table != write.target.address.table;
+                let is_unchanged_or_derived = is_derived
+                    || self.list_path_writes(commits, seen)
+                        == self.list_path_writes(ancestors, seen);
                 write.kind == Kind::Delete
                     && !write.moves_row
-                    && ((is_unchanged && !base.iter().any(is_moved))
+                    && ((is_unchanged_or_derived && !base.iter().any(is_moved))
                         || self.is_deleted_earlier(commits, seen))
             }
         }

@@ -20,15 +20,40 @@ impl Log {
         Write { history, undone, ..Write::new(commit, target, Kind::Restore) }
     }
 
+    /// Returns the last copy that the renumberings in `commits` have made of `write`, or else `write`.
+    fn follow_renumberings(&self, commits: CommitSet, write: usize) -> usize {
+        let is_copy = |copy: &Write| {
+            copy.renumbering.is_some_and(|it| {
+                self.writes[it].undone.contains(&write) && self.is_in_effect(commits, it)
+            })
+        };
+        self.writes
+            .iter()
+            .position(is_copy)
+            .map_or(write, |copy| self.follow_renumberings(commits, copy))
+    }
+
+    /// Returns `writes` with the renumberings that made copies among them, and with the inserts that those moved.
+    pub fn add_renumbered_inserts(&self, writes: &Writes) -> Writes {
+        let renumberings: Writes =
+            writes.iter().filter_map(|&it| self.writes[it].renumbering).collect();
+        let moved = renumberings
+            .iter()
+            .flat_map(|&it| self.add_renumbered_inserts(&self.writes[it].undone));
+        moved.chain(writes | &renumberings).collect()
+    }
+
     /// Adds a commit to `commits` that discards the writes of `reverted` which are in effect. Returns
     /// `None` if a later write has overwritten one of them. The result can still violate a merge rule.
     pub fn add_revert(&mut self, commits: CommitSet, reverted: usize) -> Option<usize> {
-        let (ancestors, mut restores) = (self.commits[reverted].ancestors, Vec::new());
-        for &index in &self.commits[reverted].writes {
-            let target = self.writes[index].target;
+        let mut restores = Vec::new();
+        for &write in &self.commits[reverted].writes {
+            let index = self.follow_renumberings(commits, write);
+            let Write { target, commit, .. } = self.writes[index];
+            let ancestors = self.commits[commit].ancestors;
             let effective = self.find_effective(commits, target);
             let before = self.find_effective(ancestors, target);
-            let after = self.find_effective(ancestors.with_commit(reverted), target);
+            let after = self.find_effective(ancestors.with_commit(commit), target);
             let (added, removed) =
                 (&(&after - &before) & &effective, &(&before - &after) - &effective);
             if added.is_empty() && removed.is_empty() {
@@ -36,9 +61,11 @@ impl Log {
             }
             let is_overwritten = match self.writes[index].kind {
                 Kind::Restore => effective != self.writes[index].history,
-                _ => effective
-                    .iter()
-                    .any(|&it| it != index && self.writes[it].history.contains(&index)),
+                _ => effective.iter().any(|&it| {
+                    it != index
+                        && self.writes[it].kind != Kind::Renumber
+                        && self.writes[it].history.contains(&index)
+                }),
             };
             if is_overwritten && self.get_rule(target).is_none() {
                 return None;

@@ -96,7 +96,7 @@ impl History {
             max_check_cost: None,
             allows_repetitions: false,
             evaluation_limits: None,
-            uses_guard: std::env::var_os("ANABRANCH_MERGE_GUARD").is_some_and(|value| value == "1"),
+            uses_guard: std::env::var_os("ANABRANCH_MERGE_GUARD").is_none_or(|value| value != "0"),
         }
     }
 

@@ -56,7 +56,14 @@ impl World {
                         let write = write.unwrap_or_else(|| {
                             panic!("the engine amends a write that the oracle lacks: {author} {delta:?}")
                         });
-                        for write in [write].into_iter().chain(log.writes[write].renumbering) {
+                        // A copy that moves again keeps the renumbering that made it.
+                        let mut copies = commit.changesets.iter().flat_map(|it| it.list_row_writes());
+                        let is_moved = copies.any(|(_, copy)| {
+                            copy.original_key.as_ref() == Some(&row.key)
+                                && is_copy_of(copy, &self.engine_commits[&author], &row)
+                        });
+                        let renumbering = log.writes[write].renumbering.filter(|_| !is_moved);
+                        for write in [write].into_iter().chain(renumbering) {
                             let stands = amendment.kind != AmendmentKind::Retract;
                             decisions
                                 .entry(log.writes[write].target)

@@ -86,11 +86,8 @@ impl Moves {
     /// This finds the inserts that have children, or that a newer version has written.
     fn cancel_conflicting(&mut self, conflicts: &[Conflict]) -> bool {
         let copies: HashMap<_, _> = self.list_copies().collect();
-        let causes = conflicts.iter().flat_map(|conflict| {
-            // Three inserts of one key need two moves.
-            let is_pending = conflict.kind == ConflictKind::KeyCollision;
-            conflict.causes.iter().skip(usize::from(is_pending))
-        });
+        let others = conflicts.iter().filter(|it| it.kind != ConflictKind::KeyCollision);
+        let causes = others.flat_map(|conflict| &conflict.causes);
         let keys = causes.map(|cause| copies.get(cause).copied().unwrap_or(cause));
         let keys = keys.filter(|key| self.moves.contains_key(key)).unique().cloned().collect_vec();
         for key in &keys {
@@ -175,7 +172,9 @@ impl Resolution {
         let mut kept_copies = Vec::new();
         for target in targets.keys() {
             let history = sides.read_target(target)?;
-            if self.restores.contains_key(target) || self.moves.moves.contains_key(target) {
+            let is_decided =
+                |it: &Restore| it.loser == Some(loser.to_opposite()) || !it.is_automatic();
+            if self.restores.get(target).is_some_and(is_decided) {
                 return Ok(false);
             }
             for stamp in self.list_losing(sides, loser, target, &history) {

@@ -59,6 +59,11 @@ impl Restore {
         self.discarded_commits.binary_search(&stamp.id).is_ok()
     }
 
+    /// Returns whether no user has chosen this restore.
+    pub fn is_automatic(&self) -> bool {
+        self.operation_index.is_some_and(is_automatic_operation)
+    }
+
     /// Adds `retraction`, and returns true, unless this restore retracts that write anyway.
     pub fn add_retraction(&mut self, retraction: &RestoredWrite) -> bool {
         let earlier = self.writes.extract_if(.., |it| it.commit == retraction.commit).last();
@@ -67,8 +72,7 @@ impl Restore {
     }
 
     pub fn add_to_report(&self, target: &WriteTarget, report: &mut WriteReport) {
-        let is_chosen = !self.operation_index.is_some_and(is_automatic_operation);
-        for write in self.writes.iter().filter(|write| write.is_contested && is_chosen) {
+        for write in self.writes.iter().filter(|write| write.is_contested && !self.is_automatic()) {
             let ids = match write.amendment {
                 AmendmentKind::Retract => &mut report.discarded,
                 AmendmentKind::Restore | AmendmentKind::Confirm => &mut report.kept,
@@ -92,7 +96,14 @@ impl Restore {
             let is_contested = is_effective(&|it| sides.has_commit(Side::Ours, it))
                 != is_effective(&|it| sides.has_commit(Side::Theirs, it));
             match (is_effective(&remains), get_status(amended, is_merged)) {
-                (false, WriteStatus::Retracted) if !is_contested => {}
+                // If both sides have moved an insert, one retraction must supersede theirs.
+                (false, WriteStatus::Retracted) if !is_contested => {
+                    let mut amendments = amended.into_iter().flat_map(|it| it.get_amendments());
+                    if target.column.is_none() && amendments.any(|it| self.is_discarded(&it.0)) {
+                        let retraction = RestoredWrite::new(write, target, AmendmentKind::Retract);
+                        writes.push(RestoredWrite { is_contested, ..retraction });
+                    }
+                }
                 (false, _) => {
                     writes.push(RestoredWrite::new(write, target, AmendmentKind::Retract))
                 }
@@ -287,18 +298,23 @@ impl Resolution {
         loser: Side,
         targets: BTreeMap<WriteTarget, Vec<CommitId>>,
     ) -> Result<()> {
-        for (target, mut discarded_commits) in targets {
-            discarded_commits.sort_unstable();
-            let mut restore = Restore {
-                loser: (!discarded_commits.is_empty()).then_some(loser),
-                discarded_commits,
-                operation_index: Some(self.operation_count | AUTOMATIC_OPERATION_FLAG),
-                ..Restore::default()
-            };
-            restore.amend_writes(sides, &target, &sides.read_target(&target)?);
-            self.restores.insert(target, restore);
-        }
+        // Operations that share a key become one.
+        let earlier = targets.keys().filter_map(|it| self.restores.get(it)?.operation_index);
+        let mut earlier = Vec::from_iter(earlier.unique());
+        let index = earlier.pop().unwrap_or(self.operation_count | AUTOMATIC_OPERATION_FLAG);
         self.operation_count += 1;
+        if !earlier.is_empty() {
+            let indexes = self.restores.values_mut().filter_map(|it| it.operation_index.as_mut());
+            indexes.filter(|it| earlier.contains(it)).for_each(|it| *it = index);
+        }
+        for (target, commits) in targets {
+            let restore = self.restores.entry(target.clone()).or_default();
+            restore.loser = restore.loser.or((!commits.is_empty()).then_some(loser));
+            restore.discarded_commits.extend(commits);
+            restore.discarded_commits.sort_unstable();
+            restore.operation_index = Some(index);
+            restore.amend_writes(sides, &target, &sides.read_target(&target)?);
+        }
         Ok(())
     }
 

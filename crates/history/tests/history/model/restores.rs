@@ -56,20 +56,11 @@ impl World {
                         let write = write.unwrap_or_else(|| {
                             panic!("the engine amends a write that the oracle lacks: {author} {delta:?}")
                         });
-                        // A copy that moves again keeps the renumbering that made it.
-                        let mut copies = commit.changesets.iter().flat_map(|it| it.list_row_writes());
-                        let is_moved = copies.any(|(_, copy)| {
-                            copy.original_key.as_ref() == Some(&row.key)
-                                && is_copy_of(copy, &self.engine_commits[&author], &row)
-                        });
-                        let renumbering = log.writes[write].renumbering.filter(|_| !is_moved);
-                        for write in [write].into_iter().chain(renumbering) {
-                            let stands = amendment.kind != AmendmentKind::Retract;
-                            decisions
-                                .entry(log.writes[write].target)
-                                .or_default()
-                                .insert(write, stands);
-                        }
+                        let stands = amendment.kind != AmendmentKind::Retract;
+                        decisions
+                            .entry(log.writes[write].target)
+                            .or_default()
+                            .insert(write, stands);
                     }
                 }
             }
@@ -94,6 +85,8 @@ impl World {
                     let author = &self.engine_commits[&log.writes[insert].commit];
                     let is_source = former.version == get_version_index(changeset.version)
                         && former.address.table == "event"
+                        && copy.original_key
+                            == Some(translator.convert_address(former.address).key)
                         && is_copy_of(copy, author, &translator.convert_address(former.address));
                     is_source.then_some((insert, Target { address, ..former }))
                 };
@@ -112,8 +105,22 @@ impl World {
         listed: &WriteReport,
         sides: [CommitSet; 2],
     ) -> usize {
-        let (union, decisions) = (sides[0].union(sides[1]), self.list_decisions(commit));
+        let union = sides[0].union(sides[1]);
+        let mut decisions = self.list_decisions(commit);
         let (moves, mut report) = (self.list_moves(commit, &decisions), Report::default());
+        let log = &self.oracle.log;
+        // A decision on a copy is one on its renumbering, unless the copy moves or has moved again.
+        for (write, stands) in decisions.clone().into_values().flatten() {
+            let is_moved = |it: &Write| union.contains(it.commit) && it.undone.contains(&write);
+            if let Some(renumbering) = log.writes[write].renumbering
+                && (stands || !(moves.contains_key(&write) || log.writes.iter().any(is_moved)))
+            {
+                decisions
+                    .entry(log.writes[renumbering].target)
+                    .or_default()
+                    .insert(renumbering, stands);
+            }
+        }
         let log = &mut self.oracle.log;
         let (index, mut lost) = (log.add_commit(union, true), Writes::new());
         for (&target, decisions) in &decisions {

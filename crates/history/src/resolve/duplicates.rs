@@ -234,8 +234,19 @@ impl InsertMover<'_> {
         moved_side: Side,
     ) -> Result<Option<Move>> {
         let (sides, schema) = (self.sides, self.rows.schema.clone());
-        let (history, writes) = (sides.read_target(key)?, sides.read_key(key.version, &key.row)?);
-        let mut inserts = history.list_newest(|_| true);
+        let (ConflictedMerge { history, merged, .. }, table) =
+            (*sides.merge, get_table(&schema, key.row.table)?);
+        // A migrated row can collide with an insert that both sides have.
+        let writes = match history.get_base_row(merged, key.version, &key.row)? {
+            Some(_) => sides.writes.read_key(
+                key.version,
+                &key.row,
+                merged.get_first_position(key.version),
+            )?,
+            None => sides.read_key(key.version, &key.row)?,
+        };
+        let target = writes.select_target(table, None);
+        let mut inserts = target.list_newest(|_| true);
         inserts.retain(|insert| {
             matches!(insert.write.delta, RowDelta::Insert(_))
                 && !insert.write.kind.is_resolution()
@@ -251,7 +262,6 @@ impl InsertMover<'_> {
                     .any(|it| it.insert == insert.stamp.id)
         });
         inserts.sort_by_key(|insert| sides.find_side(&insert.stamp) != Some(moved_side));
-        let table = get_table(&schema, key.row.table)?;
         for insert in inserts {
             let Some((row, content_key)) =
                 insert.get_inserted_row().zip(table.content_key.as_ref())
@@ -262,8 +272,7 @@ impl InsertMover<'_> {
             let first_uuid = deriver.derive_uuid(row, 0);
             let mut holders = Vec::new();
             if content_key.on_duplicate != DuplicateRule::Keep {
-                let (nodes, tree) =
-                    (sides.merge.history.get_nodes(), self.rows.get_rows_tree(table.id));
+                let (nodes, tree) = (history.get_nodes(), self.rows.get_rows_tree(table.id));
                 holders = list_ordinal_rows(nodes, table, &tree, first_uuid)?;
                 holders.retain(|(other, row)| {
                     *other != key.row.key && deriver.derive_uuid(row, 0) == first_uuid

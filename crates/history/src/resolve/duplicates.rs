@@ -144,8 +144,8 @@ impl Resolution {
             keys.retain(|(key, _)| sides.is_amendable(key.version));
             let mut is_changed = false;
             for (key, _) in keys.iter().filter(|(_, is_collision)| !is_collision).unique() {
-                is_changed |= self.discard_move(sides, moved_side, key)?
-                    || self.discard_move(sides, moved_side.to_opposite(), key)?;
+                is_changed |= self.discard_moves(sides, moved_side, key)?
+                    || self.discard_moves(sides, moved_side.to_opposite(), key)?;
             }
             let collisions = keys.iter().filter(|it| it.1 && !is_changed).map(|it| it.0);
             let collisions = collisions.collect_vec();
@@ -166,42 +166,53 @@ impl Resolution {
         })
     }
 
-    /// Discards what `loser` has done to `key`, and returns true, if no user has asked for any of it.
-    fn discard_move(&mut self, sides: &Sides, loser: Side, key: &WriteTarget) -> Result<bool> {
-        let mut targets = self.collect_operation(sides, loser, key)?.targets;
+    /// Discards the moves that `loser` has made from or to `key`, and returns whether there are any. It
+    /// discards none if that would affect a user's write.
+    fn discard_moves(&mut self, sides: &Sides, loser: Side, key: &WriteTarget) -> Result<bool> {
+        let (mut targets, mut pending) = (BTreeMap::new(), vec![key.clone()]);
         let mut kept_copies = Vec::new();
-        for target in targets.keys() {
-            let history = sides.read_target(target)?;
+        while let Some(target) = pending.pop() {
+            if targets.contains_key(&target) {
+                continue;
+            }
             let is_decided =
                 |it: &Restore| it.loser == Some(loser.to_opposite()) || !it.is_automatic();
-            if self.restores.get(target).is_some_and(is_decided) {
+            if self.restores.get(&target).is_some_and(is_decided) {
                 return Ok(false);
             }
-            for stamp in self.list_losing(sides, loser, target, &history) {
-                if !sides.find_operation(stamp, target)?.is_some_and(|it| it.is_automatic) {
-                    return Ok(false);
+            let (history, mut commits) = (sides.read_target(&target)?, Vec::new());
+            let writes = &sides.read_key(target.version, &target.row)?.writes;
+            for stamp in self.list_losing(sides, loser, &target, &history) {
+                let write = history.list_writes().find(|write| write.stamp == *stamp);
+                match sides.find_operation(stamp, &target)?.filter(|it| it.is_automatic) {
+                    Some(operation) if !write.is_some_and(|copy| is_used(writes, copy)) => {
+                        pending.extend(operation.targets.iter().cloned());
+                        commits.push(stamp.id);
+                    }
+                    // The first insert of a key builds on nothing, so no side can disagree about it.
+                    None if write
+                        .is_some_and(|it| matches!(it.write.delta, RowDelta::Insert(_)))
+                        && !writes.iter().any(|it| stamp.descends_from(&it.stamp)) => {}
+                    _ => return Ok(false),
                 }
-            }
-            let writes = sides.read_key(target.version, &target.row)?;
-            let is_losing = |it: &&DecodedWrite| sides.find_side(&it.stamp) == Some(loser);
-            if history.list_writes().filter(is_losing).any(|it| is_used(&writes.writes, it)) {
-                return Ok(false);
             }
             // A concurrent merge that keeps the discarded copy instead must conflict with this one.
             for insert in history.list_writes().filter(|it| history.find_amended(it).is_some()) {
-                let (identity, position) =
-                    (insert.get_copy_identity(&target.row), sides.first_position);
-                let copies =
-                    sides.writes.reader.list_copies(target.version, &identity, position)?;
+                let (identity, reader) =
+                    (insert.get_copy_identity(&target.row), sides.writes.reader);
+                let copies = reader.list_copies(target.version, &identity, sides.first_position)?;
                 let copies = copies.into_iter().map(|(_, row)| row);
                 kept_copies.extend(copies.map(|row| WriteTarget::from_key(target.version, row)));
             }
+            targets.insert(target, commits);
         }
-        if targets.is_empty() {
+        if targets.values().all(Vec::is_empty) {
             return Ok(false);
         }
         for copy in kept_copies.into_iter().filter(|copy| !self.restores.contains_key(copy)) {
-            targets.entry(copy).or_default();
+            if !sides.read_target(&copy)?.is_disputed() {
+                targets.entry(copy).or_default();
+            }
         }
         self.discard_automatically(sides, loser, targets).map(|()| true)
     }

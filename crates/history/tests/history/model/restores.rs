@@ -110,10 +110,12 @@ impl World {
         let (moves, mut report) = (self.list_moves(commit, &decisions), Report::default());
         let log = &self.oracle.log;
         // A decision on a copy is one on its renumbering, unless the copy moves or has moved again.
-        for (write, stands) in decisions.clone().into_values().flatten() {
-            let is_moved = |it: &Write| union.contains(it.commit) && it.undone.contains(&write);
+        for (write, stands) in decisions.clone().into_values().flatten().sorted().rev() {
+            let target = log.writes[write].target;
+            let standing = apply_decisions(log, union, target, &decisions[&target]);
+            let has_moved = standing.iter().any(|&it| log.writes[it].undone.contains(&write));
             if let Some(renumbering) = log.writes[write].renumbering
-                && (stands || !(moves.contains_key(&write) || log.writes.iter().any(is_moved)))
+                && (stands || !(moves.contains_key(&write) || has_moved))
             {
                 decisions
                     .entry(log.writes[renumbering].target)

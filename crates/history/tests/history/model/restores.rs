@@ -168,6 +168,14 @@ impl World {
                 .map(|it| lost.remove(&it));
         }
         lost.retain(|&write| !log.commits[log.writes[write].commit].is_resolution);
+        // A renumbering that yields to a revert repeats that revert, and lists nothing.
+        lost.retain(|&write| {
+            let Write { commit: author, target, .. } = log.writes[write];
+            let has_discarded = |side: &CommitSet| {
+                side.contains(author) && !log.find_effective(*side, target).contains(&write)
+            };
+            !(target.address.table == "event" && sides.iter().any(has_discarded))
+        });
         assert!(
             lost.is_empty(),
             "a resolution does not list what it discards: {:?}",

@@ -30,6 +30,12 @@ So the plan's lookup of `E` for a whole version was not needed. The window grows
 | That changes a status | Also the prefixes of the key writes that this finds. Retracting one of two deletes exposes an update that only it had |
 | Two concurrent reinserts | The prefixes of both |
 
+Each extension was switched off in turn. The oracle found none of the four changes in 600 histories of its `resolutions`
+mix. So
+[guard.rs](../crates/history/tests/history/guard.rs) has a fixed history for the amended commit, for the later key writes and
+for the reinserts, and each fails without its extension. The prefix of the amending commit has only an argument: a
+confirmation is a newest commit of its cell, and its author may have missed the retraction of another write to it.
+
 A key change over a changed base row reads the version's writes to that key, to learn whether it moved the base row.
 
 ## Old logs
@@ -64,7 +70,7 @@ version's delete of that row, and lose the write that it has just made.
 - The exception for sums took a path of one key as proof that the row was a copy. A `GROUP BY` row behind a second
   migration has such a path too (hostile seed 496). Asking the lineage did not help, because it calls a table unchanged
   if a migration only inserts rows without a source. The rule now looks the source up in the older rows.
-- A late change of a backfilled count was added to a row that had been deleted and inserted again. 0.2.0 does that too.
+- A late change of a backfilled count was added to a row that had been deleted and inserted again. The old rules gave −1.
 - The rules are not invariant under an unrelated migration. 104 of 1,000 histories of
   [that test](../crates/history/tests/history/unrelated_migration.rs) differed. In all of them both sides had inserted or
   deleted the row. One version's conflict is no longer resolved by a later version's delete, and a late delete of a

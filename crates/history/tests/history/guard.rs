@@ -6,7 +6,7 @@ use anabranch_history::{
 use anabranch_table::diff_rows;
 use itertools::Itertools;
 
-use crate::fixture::Database;
+use crate::fixture::{Database, merge};
 
 use ConflictKind::{Cell, Existence, KeyCollision};
 
@@ -198,19 +198,50 @@ fn discarded_write_does_not_affect_other_cells_or_increments() {
     );
 }
 
+/// Merges a revert of `commit` into `database`. Its author has every commit, so its own window is empty.
+#[track_caller]
+fn merge_revert_on_tip(database: &Database, commit: &Commit) -> Outcome {
+    let revert = [vec![Commit::new(database.describe_revert(commit).unwrap())]];
+    let outcome = merge_batches(database, &revert, true);
+    assert_eq!(outcome, merge_batches(database, &revert, false));
+    outcome
+}
+
 #[test]
 fn discarding_one_of_two_deletes_exposes_the_update_that_only_it_had() {
     let start = create_database(&[INSERT]);
-    let first = create_author(&start, &[RETITLE, DELETE], 1);
-    let second = create_author(&start, &[DELETE], 2);
-    let reverted = first.commits[1].clone();
-    let revert = first.clone().revert(&reverted, 3).commits.split_off(2);
-    // The deletes precede the revert in the log, so only a longer window has the update.
+    let updated = start.execute(RETITLE);
+    let delete = updated.commit(DELETE);
+    let deleted = updated.merge(delete.clone()).merge(start.commit(DELETE));
+    assert_eq!(merge_revert_on_tip(&deleted, &delete), Err(vec![Existence]));
+}
+
+#[test]
+fn reinserts_conflict_if_only_one_author_had_an_earlier_reinsert() {
+    let format_reinsert =
+        |views| format!("{DELETE}; INSERT INTO t (id, views) VALUES (1, {views})");
+    let start = create_database(&[INSERT]);
+    let [first, second] = [1, 2].map(|nonce| create_author(&start, &[&format_reinsert(5)], nonce));
+    // This author has pulled the first reinsert, which therefore precedes its window.
+    let third = create_author(&first.database, &[&format_reinsert(7)], 3);
     for is_complete in [false, true] {
-        let batches = [first.commits.clone(), second.commits.clone(), revert.clone()];
-        assert_eq!(merge_batches(&start, &batches[..2], is_complete).unwrap(), "");
-        assert_eq!(merge_batches(&start, &batches, is_complete), Err(vec![Existence]));
+        let batches = [second.commits.clone(), third.commits.clone()];
+        assert_eq!(
+            merge_batches(&first.database, &batches[..1], is_complete).unwrap(),
+            "1 NULL 10 NULL"
+        );
+        assert_eq!(merge_batches(&first.database, &batches, is_complete), Err(vec![Existence]));
     }
+}
+
+#[test]
+fn restored_update_conflicts_with_a_delete_that_precedes_it_in_the_log() {
+    let start = create_database(&[INSERT]);
+    let updater = create_author(&start, &[RETITLE], 1);
+    let commits = updater.clone().revert(&updater.commits[0], 2).commits;
+    let mut deleted = start.execute(DELETE);
+    deleted.branch = merge(&deleted.history, &deleted.branch, &commits, &[]).branch;
+    assert_eq!(merge_revert_on_tip(&deleted, &commits[1]), Err(vec![Existence]));
 }
 
 #[test]

@@ -85,7 +85,9 @@ impl RedirectFinder<'_> {
             let indirect = redirects.iter_mut().filter(|redirect| redirect.causes.is_empty());
             indirect.for_each(|redirect| redirect.causes.clone_from(&causes));
         }
-        redirects.extend(self.migrate_deleted_rows(deleted_rows)?);
+        if !history.uses_guard() {
+            redirects.extend(self.migrate_deleted_rows(deleted_rows)?);
+        }
         Ok(redirects)
     }
 

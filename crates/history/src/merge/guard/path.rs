@@ -51,11 +51,6 @@ impl PathWrite {
     pub fn differs_in(&self, view: View) -> bool {
         self.is_effective(view) != self.is_effective(&|_| true)
     }
-
-    /// Returns the commit that made the write, and those that amend it.
-    pub fn list_commits(&self) -> impl Iterator<Item = &Stamp> {
-        [&self.stamp].into_iter().chain(self.amended.iter().flat_map(AmendedWrite::list_commits))
-    }
 }
 
 /// Where the row under some key came from, within one version.

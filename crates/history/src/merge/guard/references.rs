@@ -392,7 +392,7 @@ impl ReferenceCheck<'_> {
         }
         for author in &authors {
             let Some(changes) = self.find_parent_changes(reference, author)? else { continue };
-            if !self.is_accepted(&[&author.stamp], &changes) && !is_settled(paths, reference)? {
+            if !self.is_accepted(paths, child, &changes)? && !is_settled(paths, reference)? {
                 let key = WriteTarget::from_key(child.version, child.row.clone());
                 let columns = [None].into_iter().chain(child.columns.iter().copied().map(Some));
                 let written =
@@ -415,9 +415,7 @@ impl ReferenceCheck<'_> {
         paths.first_position = paths.first_position.min(version_position);
         let mut changes = paths.list_writes(parent)?;
         changes.retain(|it| it.target.version == parent.version && it.is_effective(&|_| true));
-        if self.is_accepted(&older_writes.iter().map(|it| &it.stamp).collect_vec(), &changes)
-            || is_settled(paths, reference)?
-        {
+        if self.is_accepted(paths, child, &changes)? || is_settled(paths, reference)? {
             return Ok(None);
         }
         older_writes.sort_by_key(|write| std::cmp::Reverse(write.stamp.position));
@@ -491,16 +489,20 @@ impl ReferenceCheck<'_> {
         Ok(Some(changes))
     }
 
-    /// Returns whether a log that is being merged has accepted `authors` together with `changes`, as
-    /// an earlier release may have done.
-    fn is_accepted(&self, authors: &[&Stamp], changes: &[PathWrite]) -> bool {
-        let mut pairs = changes
-            .iter()
-            .flat_map(PathWrite::list_commits)
-            .flat_map(|change| authors.iter().map(move |it| (change, it)))
-            .peekable();
-        pairs.peek().is_some()
-            && pairs.all(|(change, author)| self.check.rows.share_merged_log(change, author))
+    /// Returns whether a log that is being merged had the writes to `child` and the `changes` of its
+    /// parent as they are now. An earlier release may have accepted them.
+    fn is_accepted(&self, paths: PathReader, child: &Cells, changes: &[PathWrite]) -> Result<bool> {
+        let logs = &self.check.rows.reader.merged_commits;
+        if logs.is_empty() || changes.is_empty() {
+            return Ok(false);
+        }
+        let child_writes = paths.list_writes(child)?;
+        Ok(logs.iter().any(|log| {
+            !child_writes
+                .iter()
+                .chain(changes)
+                .any(|it| it.differs_in(&|stamp| log.includes(stamp)))
+        }))
     }
 }
 

@@ -40,13 +40,17 @@ pub use printer::{
 };
 pub use reads::{Clauses, ColumnReads, find_clause_reads, find_reads, find_value_reads};
 pub use resolver::{
-    Action, Catalog, Resolved, SchemaObject, ViewCache, find_occurrences, resolve_check,
-    resolve_constant, resolve_default, resolve_query, resolve_statement, resolve_stored_check,
+    Action, Catalog, Resolved, SchemaObject, ViewCache, check_new_expression, find_occurrences,
+    resolve_check, resolve_constant, resolve_default, resolve_query, resolve_statement,
+    resolve_stored_check,
 };
 pub use runtime::{
-    CAST_FUNCTION, CHARGE_FUNCTION, CLOCK_FUNCTION, DATE_CAST, EXEMPT_FUNCTION, KEY_COLUMN,
-    NORMALIZE_FUNCTION, NUMERIC_CAST, PACK_FUNCTION, SOURCE_TABLE, SPELLING_FUNCTION,
-    TIME_ARGUMENT_CAST, TIME_BOUND_CAST, TIME_SEPARATOR_CAST, get_table_name, is_invalid_time,
+    CAST_FUNCTION, CHARGE_FUNCTION, CHECK_CAST_FUNCTION, CLOCK_FUNCTION, DATE_CAST,
+    EXEMPT_FUNCTION, FLOAT4_CAST, FOLD_CASE_FUNCTION, FORMAT_FUNCTION, JSON_COLLATION,
+    JSON_KEY_FUNCTION, JSON_MERGE_FUNCTION, JSON_NULLIF_FUNCTION, JSON_TEXT_FUNCTION, JSONB_CAST,
+    KEY_COLUMN, LOCAL_TIME_CAST, NORMALIZE_FUNCTION, NUMERIC_CAST, PACK_FUNCTION,
+    POSIX_MATCH_FUNCTION, SOURCE_TABLE, SPELLING_FUNCTION, TIME_ARGUMENT_CAST, TIME_BOUND_CAST,
+    TIME_SEPARATOR_CAST, VALID_TIME_CAST, find_cast_difference, get_table_name, is_invalid_time,
     is_time_bound, normalize_text,
 };
 pub use text::{
@@ -57,6 +61,6 @@ pub use tree::{
     Arm, Call, Column, ColumnReference, CommonTable, Expression, ExpressionKind, Item, Join,
     Mutation, NodeId, Output, Query, Select, Source, TableRows, Upsert, Window,
 };
-pub use typing::{Parameter, ValueType};
+pub use typing::{Parameter, TextRole, ValueType};
 
 type Result<T> = std::result::Result<T, StatementError>;

@@ -36,6 +36,10 @@ pub enum Operator {
     InQuery,
     /// `a LIKE b [ESCAPE c]`.
     Like,
+    /// `a ILIKE b [ESCAPE c]`, which no resolved tree has.
+    CaseInsensitiveLike,
+    /// `a ~ b`, which no resolved tree has.
+    PosixRegexp,
     /// `a GLOB b`.
     Glob,
     /// `a REGEXP b`.
@@ -119,9 +123,9 @@ impl Operator {
             Self::IsNot => ("IS NOT", Precedence::Equality),
             Self::Between => ("BETWEEN", Precedence::Equality),
             Self::InList | Self::InQuery => ("IN", Precedence::Equality),
-            Self::Like => ("LIKE", Precedence::Equality),
+            Self::Like | Self::CaseInsensitiveLike => ("LIKE", Precedence::Equality),
             Self::Glob => ("GLOB", Precedence::Equality),
-            Self::Regexp => ("REGEXP", Precedence::Equality),
+            Self::Regexp | Self::PosixRegexp => ("REGEXP", Precedence::Equality),
             Self::Less => ("<", Precedence::Order),
             Self::LessOrEqual => ("<=", Precedence::Order),
             Self::Greater => (">", Precedence::Order),
@@ -152,7 +156,14 @@ impl Operator {
     /// Returns whether the operator compares its first operand with each of the others.
     pub fn is_comparison(self) -> bool {
         matches!(self.get_syntax().1, Precedence::Equality | Precedence::Order)
-            && !matches!(self, Self::Like | Self::Glob | Self::Regexp)
+            && !matches!(
+                self,
+                Self::Like
+                    | Self::CaseInsensitiveLike
+                    | Self::Glob
+                    | Self::Regexp
+                    | Self::PosixRegexp
+            )
     }
 }
 

@@ -1,6 +1,8 @@
 //! What printed SQL requires of the SQLite connection that runs it.
 
-use anabranch_table::{ColumnType, TableSchema, Value, format_timestamp, parse_timestamp};
+use anabranch_table::{
+    ColumnType, TableSchema, Value, format_timestamp, parse_local_timestamp, parse_timestamp,
+};
 
 use crate::TableRows;
 
@@ -16,15 +18,24 @@ pub const CAST_FUNCTION: &str = "anabranch_cast";
 pub const DATE_CAST: &str = "DATE";
 /// The target of a cast that yields a REAL, and fails if that would round an integer.
 pub const NUMERIC_CAST: &str = "NUMERIC";
+/// The names of the types that only a statement tells from REAL, JSON and TIMESTAMP.
+pub const FLOAT4_CAST: &str = "FLOAT4";
+/// See [`FLOAT4_CAST`].
+pub const JSONB_CAST: &str = "JSONB";
+/// See [`FLOAT4_CAST`].
+pub const LOCAL_TIME_CAST: &str = "TIMESTAMP WITHOUT TIME ZONE";
 /// The target of a cast that yields a TIMESTAMP, or unchanged text for which [`is_time_bound`] holds.
 pub const TIME_BOUND_CAST: &str = "TIME BOUND";
 /// The target of a cast that respells a time whose offset has no minutes, which SQLite's date functions
 /// cannot read. It leaves any other value as it is.
 pub const TIME_ARGUMENT_CAST: &str = "TIME ARGUMENT";
-/// The target of a cast that replaces the space after the date by the `T` of the canonical spelling, in
-/// text for which [`is_invalid_time`] holds. It leaves any other value as it is.
+/// The target of a cast that respells text for which [`is_invalid_time`] holds, so that it sorts among
+/// the times of its day. It leaves any other value as it is.
 pub const TIME_SEPARATOR_CAST: &str = "TIME SEPARATOR";
-/// The function `()` that returns the time at which the statement first called it, as text.
+/// The target of a cast that fails for text for which [`is_invalid_time`] holds, and otherwise returns
+/// its operand. Only a new migration has it.
+pub const VALID_TIME_CAST: &str = "VALID TIME";
+/// The function `(value)` that replaces `'now'` by the time at which the statement first did so.
 pub const CLOCK_FUNCTION: &str = "anabranch_clock";
 /// The function `(value, type)` that implements [`Operator::Normalize`](crate::Operator::Normalize).
 pub const NORMALIZE_FUNCTION: &str = "anabranch_normalize";
@@ -38,6 +49,47 @@ pub const PACK_FUNCTION: &str = "anabranch_pack";
 pub const EXEMPT_FUNCTION: &str = "anabranch_exempt";
 /// The function of any values that returns 0, and charges their length to the running query.
 pub const CHARGE_FUNCTION: &str = "anabranch_charge";
+
+/// The function `(value, target type)` that returns the value, or fails with [`find_cast_difference`].
+pub const CHECK_CAST_FUNCTION: &str = "anabranch_check_cast";
+/// The function `(value, type of the value)` that returns PostgreSQL's text of the value.
+pub const FORMAT_FUNCTION: &str = "anabranch_format";
+/// The function `(text)` that converts all letters to lower case.
+pub const FOLD_CASE_FUNCTION: &str = "anabranch_fold_case";
+/// As `regexp`, but it fails if the result depends on whether `.` matches a line break.
+pub const POSIX_MATCH_FUNCTION: &str = "anabranch_posix_match";
+/// The function `(value)` that returns a blob which compares as the value does as `jsonb`.
+pub const JSON_KEY_FUNCTION: &str = "anabranch_json_key";
+/// The collation that compares as [`JSON_KEY_FUNCTION`] does.
+pub const JSON_COLLATION: &str = "anabranch_json";
+/// As `nullif`, with the comparison of [`JSON_KEY_FUNCTION`].
+pub const JSON_NULLIF_FUNCTION: &str = "anabranch_json_nullif";
+/// The function `(document)` that unquotes a JSON string, and returns NULL for `null`.
+pub const JSON_TEXT_FUNCTION: &str = "anabranch_json_text";
+/// The function `(document, document)` that implements `||` of `jsonb`.
+pub const JSON_MERGE_FUNCTION: &str = "anabranch_json_merge";
+
+/// Returns an error message if PostgreSQL's cast of `value` to the type `target` has another result.
+pub fn find_cast_difference(value: &Value, target: &str) -> Option<String> {
+    let problem = match (value, target) {
+        (Value::Text(text), "BLOB") if text.contains('\\') && !text.starts_with("\\x") => {
+            "the escape format of bytea is not supported; write X'...' or CAST(x AS BLOB)"
+        }
+        (Value::Text(text), LOCAL_TIME_CAST | DATE_CAST)
+            if parse_local_timestamp(text).ok() != parse_timestamp(text, None).ok() =>
+        {
+            "that type has no time zone; remove the offset, or cast it with ::timestamptz first"
+        }
+        (_, FLOAT4_CAST)
+            if let Ok(Value::Real(real)) = ColumnType::Real.coerce(value.clone())
+                && f64::from(real as f32) != real =>
+        {
+            "32-bit floats are not supported; write ::float8"
+        }
+        _ => return None,
+    };
+    Some(format!("cannot cast {:.60} to {target}: {problem}", value.to_sql_literal()))
+}
 
 /// Returns the name under which printed SQL reads `rows` of `table`.
 pub fn get_table_name(table: &TableSchema, rows: TableRows) -> String {

@@ -104,10 +104,25 @@ fn parse_command(source: &str, tokens: &[Token<'_>]) -> Result<Command, SqlError
         } else {
             answer_absent_catalog(tokens).map_or_else(|| translate_tokens(source, tokens), Ok)?
         };
-        return Statement::parse(&text).map(Command::Sql);
+        let statement = Statement::parse(&text)?.into_wire_statement();
+        if *statement.kind() == StatementKind::Ddl {
+            refuse_default_escapes(tokens)?;
+        }
+        return Ok(Command::Sql(statement));
     };
     reader.expect_end()?;
     Ok(command)
+}
+
+/// Refuses a definition whose `LIKE` may rely on the default escape character, which its stored text lacks.
+fn refuse_default_escapes(tokens: &[Token<'_>]) -> Result<(), SqlError> {
+    let count_keyword = |keyword| tokens.iter().filter(|token| token.is_keyword(keyword)).count();
+    let has_backslash = |token: &Token<'_>| token.get_string().is_some_and(|it| it.contains('\\'));
+    if count_keyword("LIKE") > count_keyword("ESCAPE") && tokens.iter().any(has_backslash) {
+        let subject = "a backslash in a definition that has LIKE without ESCAPE";
+        return Err(SqlError::Unsupported(subject.into()));
+    }
+    Ok(())
 }
 
 fn parse_name_or_all(reader: &mut TokenReader<'_, '_>) -> Result<Option<String>, SqlError> {

@@ -11,7 +11,6 @@ use crate::startup::StartupParameters;
 
 /// The PostgreSQL version whose catalog the server imitates.
 pub(crate) const SERVER_VERSION: &str = "15.0";
-pub(crate) const SCHEMA_VERSION: &str = "schema_version";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const ISOLATION_LEVELS: Rule =
     Rule::Equivalent(&["repeatableread", "readcommitted", "readuncommitted"]);

@@ -16,7 +16,10 @@ const POSTGRESQL_EPOCH: i64 = 946_684_800_000_000;
 const DAY_MICROSECONDS: i64 = 86_400_000_000;
 pub(crate) const NUMERIC_OID: u32 = 1700;
 pub(crate) const DATE_OID: u32 = 1082;
+pub(crate) const LOCAL_TIME_OID: u32 = 1114;
 const JSONB_OID: u32 = 3802;
+/// The byte before the text of a binary `jsonb`.
+const JSONB_VERSION: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Format {
@@ -69,7 +72,7 @@ pub(crate) const WIRE_TYPES: [WireType; 19] = {
         define(17, "bytea", "bytea", -1, Blob),
         define(16, "bool", "boolean", 1, Boolean),
         define(1184, "timestamptz", "timestamp with time zone", 8, Timestamp),
-        define(114, "json", "json", -1, Json),
+        define(JSONB_OID, "jsonb", "jsonb", -1, Json),
         define(2950, "uuid", "uuid", 16, Uuid),
         define(21, "int2", "smallint", 2, Integer),
         define(23, "int4", "integer", 4, Integer),
@@ -80,8 +83,8 @@ pub(crate) const WIRE_TYPES: [WireType; 19] = {
         define(1042, "bpchar", "character", -1, Text),
         define(1043, "varchar", "character varying", -1, Text),
         define(DATE_OID, "date", "date", 4, Timestamp),
-        define(1114, "timestamp", "timestamp without time zone", 8, Timestamp),
-        define(JSONB_OID, "jsonb", "jsonb", -1, Json),
+        define(LOCAL_TIME_OID, "timestamp", "timestamp without time zone", 8, Timestamp),
+        define(114, "json", "json", -1, Json),
     ]
 };
 
@@ -109,7 +112,7 @@ impl WireType {
                 return Ok(format_binary_numeric(bytes).ok_or_else(create_error)?.into());
             }
             (JSONB_OID, _) => {
-                decode_text(bytes.strip_prefix(&[1]).ok_or_else(create_error)?)?.into()
+                decode_text(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(create_error)?)?.into()
             }
             (_, ColumnType::Text | ColumnType::Json) => decode_text(bytes)?.into(),
             (_, ColumnType::Blob) => bytes.to_vec().into(),
@@ -195,6 +198,9 @@ pub(crate) fn convert_value(value: &Value, column_type: ColumnType) -> Option<Co
 /// Appends `value`, which is not NULL, in the format of its type.
 pub(crate) fn encode_value(value: &Value, format: Format, output: &mut Vec<u8>) {
     match (value, format) {
+        (Value::Json(text), Format::Binary) => {
+            output.extend([JSONB_VERSION].iter().chain(text.as_bytes()))
+        }
         (Value::Text(text) | Value::Json(text), _) => output.extend(text.as_bytes()),
         (Value::Integer(integer), Format::Binary) => output.extend(integer.to_be_bytes()),
         (Value::Real(real), Format::Binary) => output.extend(real.to_be_bytes()),

@@ -73,6 +73,11 @@ pub struct Description {
     pub date_parameters: Vec<usize>,
     /// The indexes of the other parameters without a declared type that some use reads as a time.
     pub time_parameters: Vec<usize>,
+    /// The indexes of the parameters without a declared type that are only ever cast to a time without
+    /// a zone.
+    pub local_time_parameters: Vec<usize>,
+    /// The indexes of the parameters that are cast with `::int`.
+    pub rounded_parameters: Vec<usize>,
     /// The result columns. The type of a computed one is a prediction: a BOOLEAN may arrive as 0
     /// or 1, and a REAL as an INTEGER. DML without `RETURNING` has none.
     pub columns: Vec<ResultColumn>,

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anabranch_frontend::{Action, Parameter, Resolved, ValueType};
+use anabranch_frontend::{Action, Parameter, Resolved, TextRole, ValueType};
 use anabranch_table::{ColumnType, Snapshot, TableId};
 
 use crate::dml::DmlPlan;
@@ -28,6 +28,7 @@ pub(crate) struct Session {
 pub(crate) struct Plan {
     pub(crate) action: PlanAction,
     pub(crate) parameters: Vec<Parameter>,
+    role: TextRole,
     /// The index and the assumed type of each parameter whose type can change the plan.
     parameter_types: Vec<(usize, ValueType)>,
     /// The size class that each table had when SQLite chose the plan.
@@ -133,6 +134,12 @@ impl Session {
             date_parameters: undeclared()
                 .filter(|&index| first_plan.parameters[index].is_date())
                 .collect(),
+            local_time_parameters: undeclared()
+                .filter(|&index| first_plan.parameters[index].is_local_time())
+                .collect(),
+            rounded_parameters: (0..parameter_types.len())
+                .filter(|&index| first_plan.parameters[index].has_integer_cast)
+                .collect(),
             columns: columns.collect(),
             parameter_types,
         })
@@ -150,7 +157,11 @@ impl Session {
             |index: usize| (index, parameters.get(index).map_or(ValueType::UNKNOWN, &get_type));
         let get_class = |table| (table, get_size_class(snapshot.get_rows_tree(table).len()));
         let cached = self.plans.get(statement.text()).into_iter().flatten().find(|plan| {
-            plan.parameter_types.iter().all(|assumed| get_parameter_type(assumed.0) == *assumed)
+            plan.role == statement.get_role()
+                && plan
+                    .parameter_types
+                    .iter()
+                    .all(|assumed| get_parameter_type(assumed.0) == *assumed)
         });
         if let Some(plan) =
             cached.filter(|plan| plan.size_classes.iter().all(|class| get_class(class.0) == *class))
@@ -171,6 +182,7 @@ impl Session {
         let plan = Arc::new(Plan {
             parameter_types: relevant_indexes.map(get_parameter_type).collect(),
             size_classes: action.get_query().info.reads.keys().copied().map(get_class).collect(),
+            role: statement.get_role(),
             action,
             parameters,
         });
@@ -190,7 +202,7 @@ impl Session {
             return Err(SqlError::Invalid(format!("{text:.40} is not a query or a DML statement")));
         }
         let Resolved { action, is_explain, parameters } =
-            connection.resolve_statement(text, parameter_types)?;
+            connection.resolve_statement(text, statement.get_role(), parameter_types)?;
         let mut action = match action {
             Action::Query(mut query) => {
                 force_sort(&mut query);

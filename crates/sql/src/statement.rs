@@ -1,6 +1,6 @@
 //! Splits a script into statements and classifies them without a schema.
 
-use anabranch_frontend::{DmlVerb, Lexer, Token, TokenReader, get_source_text};
+use anabranch_frontend::{DmlVerb, Lexer, TextRole, Token, TokenReader, get_source_text};
 
 use crate::SqlError;
 use crate::limits::{MAX_NESTING_DEPTH, MAX_STATEMENT_BYTES};
@@ -48,6 +48,7 @@ pub enum StatementKind {
 pub struct Statement {
     text: String,
     kind: StatementKind,
+    role: TextRole,
 }
 
 impl Statement {
@@ -67,6 +68,20 @@ impl Statement {
     /// Returns the classification.
     pub fn kind(&self) -> &StatementKind {
         &self.kind
+    }
+
+    /// Marks the statement as a PostgreSQL client's, in whose `LIKE` patterns a backslash escapes.
+    pub fn into_wire_statement(self) -> Self {
+        Self { role: TextRole::WireStatement, ..self }
+    }
+
+    /// Parses `text`, which is made of parts of this statement, in the same dialect.
+    pub fn parse_derived(&self, text: &str) -> Result<Self, SqlError> {
+        Ok(Self { role: self.role, ..Self::parse(text)? })
+    }
+
+    pub(crate) fn get_role(&self) -> TextRole {
+        self.role
     }
 }
 
@@ -88,7 +103,11 @@ pub fn parse_statements(script: &str) -> Result<Vec<Statement>, SqlError> {
         if !tokens.is_empty() {
             check_parentheses(&tokens)?;
             let text = get_source_text(script, &tokens).to_owned();
-            statements.push(Statement { text, kind: classify_statement(&tokens)? });
+            statements.push(Statement {
+                text,
+                kind: classify_statement(&tokens)?,
+                role: TextRole::Statement,
+            });
             tokens.clear();
         }
         if next.is_none() {

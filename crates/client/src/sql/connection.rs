@@ -22,6 +22,7 @@ use crate::upgrade::apply_ddl;
 use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
 const VERSION_SETTING: &str = "schema_version";
+const BRANCH_SETTING: &str = "branch";
 
 /// Whether a connection is inside `BEGIN`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,8 +35,9 @@ pub enum TransactionStatus {
     Failed,
 }
 
-/// An SQL session on a clone. It belongs to the schema version that it started with: after a
-/// migration, its next transaction fails until it runs `SET schema_version = N`.
+/// An SQL session on a clone. It belongs to the schema version and the branch that it started with.
+/// After a migration, its next transaction fails until it runs `SET schema_version = N`. After a switch
+/// that it did not make, its statements fail until it runs `SET branch = NAME`.
 pub struct Connection {
     pub(super) storage: CloneStorage,
     pub(super) connections: ConnectionCache,
@@ -43,7 +45,9 @@ pub struct Connection {
     /// The workspace whose stores `engine` reads, and which the system tables describe.
     engine_workspace: Arc<Mutex<Arc<Workspace>>>,
     pub(super) version: (SchemaVersion, ChainHash),
-    /// Whether the next script decides `version`.
+    /// The branch that its statements require, if they require one.
+    pub(super) branch_name: Option<String>,
+    /// Whether the next script decides `version` and `branch_name`.
     is_version_deferred: bool,
     /// The rows of a connection to a fixed revision, and an unsaved workspace whose head it is.
     revision_rows: Option<(Snapshot, Arc<Workspace>)>,
@@ -91,6 +95,7 @@ impl Connection {
             Some((rows, _)) => (rows.schema.version, rows.schema.chain_hash),
             None => (workspace.get_version(), workspace.get_head().get_chain_hash()),
         };
+        let branch_name = revision_rows.is_none().then(|| workspace.state.branch_name.clone());
         let engine_workspace = Arc::new(Mutex::new(workspace));
         register_system_tables(
             &mut engine,
@@ -104,6 +109,7 @@ impl Connection {
             engine,
             engine_workspace,
             version,
+            branch_name,
             revision_rows,
             transaction: None,
             is_read_only: false,
@@ -132,6 +138,19 @@ impl Connection {
             return Err(VersionError::Unexpected { local: current.0, expected: version }.into());
         }
         self.version = current;
+        Ok(())
+    }
+
+    /// Moves the connection to the branch `name`, which must be the clone's current one.
+    pub fn set_branch(&mut self, name: &str) -> Result<()> {
+        if self.revision_rows.is_some() {
+            return Err(Error::refuse(ErrorCode::Usage, "a revision has no branch"));
+        }
+        match &self.transaction {
+            Some(transaction) => require_branch(transaction.get_workspace(), Some(name))?,
+            None => require_branch(&*self.storage.load_workspace()?, Some(name))?,
+        }
+        self.branch_name = Some(name.to_owned());
         Ok(())
     }
 
@@ -225,10 +244,17 @@ impl Connection {
             Some(_) => Arc::clone(&self.engine_workspace.lock()),
             None => Arc::clone(transaction.get_workspace()),
         };
+        let branch_name = self.branch_name.clone();
         let reader =
             Self::new(&self.storage, &self.connections, workspace, self.revision_rows.clone());
         let version = transaction.get_version();
-        Ok(Self { transaction: Some(transaction), version, is_read_only: true, ..reader })
+        Ok(Self {
+            transaction: Some(transaction),
+            version,
+            branch_name,
+            is_read_only: true,
+            ..reader
+        })
     }
 
     /// Runs one statement and returns its rows. `parameters[0]` is the value of `$1`.
@@ -374,6 +400,9 @@ impl Connection {
         }
         let transaction = self.begin_at_any_version(is_exclusive)?;
         self.version = transaction.get_version();
+        if let Some(name) = &mut self.branch_name {
+            name.clone_from(&transaction.get_workspace().state.branch_name);
+        }
         Ok(transaction)
     }
 
@@ -431,6 +460,7 @@ impl Connection {
             }
             (StatementKind::Ddl, _) => self.run_ddl(statement.text())?,
             (StatementKind::Query | StatementKind::Dml(_), Some(transaction)) => {
+                require_branch(transaction.get_workspace(), self.branch_name.as_deref())?;
                 require_version(transaction, self.version)?;
                 if is_write(statement) {
                     transaction.prepare_write()?;
@@ -462,6 +492,7 @@ impl Connection {
     pub(super) fn run_ddl(&mut self, ddl: &str) -> Result<()> {
         self.require_writable()?;
         let Some(transaction) = &mut self.transaction else { return Ok(()) };
+        require_branch(transaction.get_workspace(), self.branch_name.as_deref())?;
         require_version(transaction, self.version)?;
         transaction.change_workspace(|workspace| {
             apply_ddl(
@@ -482,6 +513,9 @@ impl Connection {
 
     fn set_setting(&mut self, name: &str, value: &str) -> Result<()> {
         require_known_setting(name)?;
+        if name.eq_ignore_ascii_case(BRANCH_SETTING) {
+            return self.set_branch(value);
+        }
         let create_error =
             |_| SqlError::Invalid(format!("{VERSION_SETTING} must be a number, not {value:?}"));
         self.set_schema_version(SchemaVersion(value.parse().map_err(create_error)?))
@@ -490,7 +524,11 @@ impl Connection {
     fn show_setting(&self, name: &str, sink: &mut dyn RowSink) -> Result<()> {
         require_known_setting(name)?;
         sink.begin(&[describe_setting(name)])?;
-        Ok(sink.push_row(&[Value::Text(self.version.0.to_string())])?)
+        let value = match name.eq_ignore_ascii_case(BRANCH_SETTING) {
+            true => self.branch_name.clone().map_or(Value::Null, Value::Text),
+            false => Value::Text(self.version.0.to_string()),
+        };
+        Ok(sink.push_row(&[value])?)
     }
 }
 
@@ -506,6 +544,23 @@ fn require_version(
     Err(VersionError::Unexpected { local: schema.version, expected: version }.into())
 }
 
+/// Checks that `workspace` is on the branch `expected`, if there is one.
+fn require_branch(workspace: &Workspace, expected: Option<&str>) -> Result<()> {
+    let current = &workspace.state.branch_name;
+    match expected {
+        Some(expected) if expected != current => Err(Error::refuse_with_hint(
+            ErrorCode::Usage,
+            format!(
+                "the connection requires the branch {expected:?}, but the clone is on {current:?}"
+            ),
+            format!(
+                "run `SELECT anabranch_switch('{expected}')`, or `SET branch = '{current}'` to continue there"
+            ),
+        )),
+        _ => Ok(()),
+    }
+}
+
 pub(super) fn is_write(statement: &Statement) -> bool {
     matches!(statement.kind(), StatementKind::Dml(_) | StatementKind::Ddl)
 }
@@ -515,9 +570,15 @@ fn describe_setting(name: &str) -> ResultColumn {
 }
 
 fn require_known_setting(name: &str) -> Result<()> {
-    if name.eq_ignore_ascii_case(VERSION_SETTING) {
+    if is_connection_setting(name) {
         return Ok(());
     }
-    Err(SqlError::Unsupported(format!("the setting {name:?} (the only one is {VERSION_SETTING})"))
-        .into())
+    let subject =
+        format!("the setting {name:?} (there are {VERSION_SETTING} and {BRANCH_SETTING})");
+    Err(SqlError::Unsupported(subject).into())
+}
+
+/// Returns whether a [`Connection`] implements `SET` and `SHOW` for the setting `name`.
+pub fn is_connection_setting(name: &str) -> bool {
+    [VERSION_SETTING, BRANCH_SETTING].iter().any(|known| name.eq_ignore_ascii_case(known))
 }

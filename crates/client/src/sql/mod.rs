@@ -13,7 +13,7 @@ mod script;
 mod system_tables;
 mod transaction;
 
-pub use connection::{Connection, TransactionStatus};
+pub use connection::{Connection, TransactionStatus, is_connection_setting};
 pub(crate) use connection::{connect_sql, connect_sql_at};
 pub use json::{JsonCell, JsonRow};
 pub use procedures::has_side_effects;

@@ -96,6 +96,7 @@ pub fn has_side_effects(statement: &Statement) -> bool {
 /// A statement that calls a procedure.
 pub(super) struct Call<'a> {
     procedure: &'static Procedure,
+    statement: &'a Statement,
     argument_list: &'a str,
     column_name: String,
 }
@@ -118,13 +119,15 @@ impl<'a> Call<'a> {
         let argument_list = get_source_text(text, reader.take_group().ok()?);
         reader.accept("AS");
         let column_name = reader.expect_identifier().unwrap_or(name);
-        reader.peek().is_none().then_some(Self { procedure, argument_list, column_name })
+        reader.peek().is_none().then_some(Self { procedure, statement, argument_list, column_name })
     }
 
     /// Returns the query whose one row is NULL, followed by the arguments.
     pub fn create_argument_query(&self) -> Result<Statement> {
         let separator = if self.argument_list.is_empty() { "" } else { "," };
-        Ok(Statement::parse(&format!("VALUES (NULL{separator} {})", self.argument_list))?)
+        Ok(self
+            .statement
+            .parse_derived(&format!("VALUES (NULL{separator} {})", self.argument_list))?)
     }
 
     pub fn describe_result(&self) -> ResultColumn {
@@ -177,7 +180,12 @@ impl Connection {
         self.require_writable()?;
         let was_used = self.transaction.as_ref().is_some_and(|transaction| transaction.is_used);
         let mut result = ResultSet::default();
-        self.run_statement(&call.create_argument_query()?, parameters, &mut result)?;
+        let argument_query = call.create_argument_query()?;
+        // A connection may switch from any branch.
+        let own_branch = self.branch_name.take_if(|_| call.procedure.name == "switch");
+        let outcome = self.run_statement(&argument_query, parameters, &mut result);
+        self.branch_name = own_branch.or(self.branch_name.take());
+        outcome?;
         let arguments = Arguments::new(call.procedure, result.rows.iter().flatten().skip(1))?;
         let value = match (call.procedure.action, &mut self.transaction) {
             (Action::Commit, Some(transaction)) => {
@@ -205,6 +213,7 @@ impl Connection {
                     let workspace = self.storage.load_workspace()?;
                     self.version = (workspace.get_version(), workspace.get_head().get_chain_hash());
                 }
+                self.branch_name = Some(expected_branch.clone());
                 let fresh = self.begin(is_exclusive)?;
                 // Another process may have switched while the clone was not locked.
                 let branch_name = &fresh.get_workspace().state.branch_name;

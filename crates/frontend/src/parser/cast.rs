@@ -6,7 +6,8 @@ use super::Parser;
 use super::expression::parse_expression;
 use crate::syntax::{Expression, ExpressionKind};
 use crate::{
-    CAST_FUNCTION, DATE_CAST, NUMERIC_CAST, Operator, Result, StatementError, Token, TokenKind,
+    CAST_FUNCTION, DATE_CAST, FLOAT4_CAST, JSONB_CAST, LOCAL_TIME_CAST, NUMERIC_CAST, Operator,
+    Result, StatementError, Token, TokenKind,
 };
 
 /// The types whose name may precede a string. SQLite would read a column with an alias.
@@ -106,10 +107,13 @@ fn parse_type(parser: &mut Parser<'_, '_>) -> Result<TypeName> {
     if has_size {
         parser.reader.take_group()?;
     }
-    parser.accept_any(&["WITH TIME ZONE", "WITHOUT TIME ZONE"]);
+    let zone = parser.accept_any(&["WITH TIME ZONE", "WITHOUT TIME ZONE"]);
     let (target, is_native) = match (name.to_ascii_uppercase().as_str(), column_type) {
         (DATE_CAST, _) => (DATE_CAST, false),
         (NUMERIC_CAST | "DECIMAL", _) => (NUMERIC_CAST, false),
+        (FLOAT4_CAST, _) => (FLOAT4_CAST, true),
+        (JSONB_CAST, _) => (JSONB_CAST, false),
+        ("TIMESTAMP", _) if zone != Some("WITH TIME ZONE") => (LOCAL_TIME_CAST, false),
         ("STRING", _) => (column_type.as_str(), false),
         ("BLOB", _) | (_, ColumnType::Integer | ColumnType::Real | ColumnType::Text) => {
             (column_type.as_str(), true)

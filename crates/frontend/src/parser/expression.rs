@@ -183,7 +183,7 @@ fn parse_predicate_operator(parser: &mut Parser<'_, '_>) -> Result<Operator> {
         ("IS", Operator::Is),
         ("BETWEEN", Operator::Between),
         ("LIKE", Operator::Like),
-        ("ILIKE", Operator::Like),
+        ("ILIKE", Operator::CaseInsensitiveLike),
         ("GLOB", Operator::Glob),
         ("REGEXP", Operator::Regexp),
     ];
@@ -192,7 +192,7 @@ fn parse_predicate_operator(parser: &mut Parser<'_, '_>) -> Result<Operator> {
         if parser.reader.is_next(&["~", "~*"]) {
             return Err(StatementError::Unsupported("the operator ~~".into()));
         }
-        return Ok(Operator::Regexp);
+        return Ok(Operator::PosixRegexp);
     }
     let spelling = SPELLINGS.iter().find(|(phrase, _)| parser.accept(phrase));
     spelling.map(|(_, operator)| *operator).ok_or_else(|| parser.reader.create_error("an operator"))

@@ -3,7 +3,7 @@
 use anabranch_table::{Schema, TableId};
 
 use super::ViewCache;
-use crate::{Column, ValueType};
+use crate::{Column, TextRole, ValueType};
 
 /// The row number of a JSON table. Any declared column of this name hides it.
 pub(super) const ROWID_COLUMN: &str = "rowid";
@@ -24,6 +24,8 @@ pub struct Catalog<'a> {
     /// Whether the text is no stored one, so that it also gets the refusals which a stored text is
     /// exempt from without being lenient.
     pub is_new_text: bool,
+    /// Whether the syntax that only PostgreSQL has is translated.
+    pub role: TextRole,
     /// The views that earlier statements have resolved with an equal catalog.
     pub view_cache: Option<&'a ViewCache>,
 }
@@ -37,6 +39,7 @@ impl<'a> Catalog<'a> {
             find_external_table: None,
             is_lenient: false,
             is_new_text: false,
+            role: TextRole::Stored,
             view_cache: None,
         }
     }

@@ -27,11 +27,6 @@ pub(super) fn resolve_dml(context: &mut Context<'_>, dml: &syntax::Dml<'_>) -> R
             Some(view) => StatementError::Unsupported(format!("writing to the view {}", view.name)),
             None => StatementError::UnknownTable(dml.table.to_string()),
         })?;
-    // RETURNING and each upsert are separate queries, for each of which SQLite reads its clock again.
-    let has_upsert = matches!(&dml.action, DmlAction::Insert(insert) if !insert.upserts.is_empty());
-    context.inference.has_fixed_clock = context.inference.is_new_text
-        && !dml.with.is_empty()
-        && (has_upsert || !dml.returning.is_empty());
     let with = WithClause::new(&dml.with, Environment::default())?;
     let name = dml.alias.as_deref().unwrap_or(&table.name);
     let target = Target { table, name, environment: with.get_environment() };

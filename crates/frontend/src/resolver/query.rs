@@ -8,7 +8,9 @@ use super::environment::{Environment, Scope};
 use super::expression::{resolve_expression, resolve_expressions};
 use super::select::{SortKeys, resolve_select};
 use crate::limits::{MAX_LIST_LENGTH, check_limit};
-use crate::typing::{check_set_operands, unify_alternatives};
+use crate::typing::{
+    check_set_operands, collate_json_values, convert_json_position, unify_alternatives,
+};
 use crate::{Arm, CompoundOperator, Expression, Query, Result, StatementError, syntax};
 
 pub(super) fn resolve_query(
@@ -53,11 +55,13 @@ fn resolve_arms(
                         &mut context.inference,
                         &list_column_values(&mut query, index),
                     )?;
+                    collate_json_values(&context.inference, list_column_values(&mut query, index))?;
                 }
             }
         }
         query.order_by = sort_keys.into_terms()?;
         context.inference.record_compound_sort_keys(&query);
+        convert_json_position(&context.inference, &mut query)?;
         resolve_limit(context, with.get_environment(), &syntax.ordering, &mut query)?;
         Ok(query)
     })

@@ -8,6 +8,7 @@ use super::expression::{parse_integer, resolve_condition, resolve_expression};
 use super::from_clause::FromClause;
 use crate::limits::{MAX_LIST_LENGTH, check_limit};
 use crate::syntax::{self, ExpressionKind as Syntax};
+use crate::typing::{collate_json_values, convert_json_key};
 use crate::{
     CAST_FUNCTION, Expression, ExpressionKind, NodeId, Operator, Output, Result, Select, SortTerm,
     StatementError, ValueType,
@@ -101,8 +102,9 @@ pub(super) fn resolve_select(
     sort_keys.resolve_terms(context, &scope)?;
     select.has_alias_references = results.is_referenced.get();
     select.results = results.into_outputs();
-    for output in select.results.iter().filter(|_| select.is_distinct) {
+    for output in select.results.iter_mut().filter(|_| syntax.is_distinct) {
         context.inference.record_sort_key(&output.expression);
+        collate_json_values(&context.inference, vec![&mut output.expression])?;
     }
     Ok(select)
 }
@@ -197,7 +199,7 @@ fn resolve_term(
     term: &syntax::Expression<'_>,
     clause: Clause,
 ) -> Result<Expression> {
-    let key = if let Some(results) = scope.results
+    let mut key = if let Some(results) = scope.results
         && let Some(index) = find_result(context, results, term, clause)?
     {
         copy_collation(term, scope.read_result(&mut context.budget, results, index)?)
@@ -205,6 +207,7 @@ fn resolve_term(
         resolve_expression(context, scope.get_environment(), term)?
     };
     context.inference.record_sort_key(&key);
+    convert_json_key(&context.inference, &mut key, clause == Clause::OrderBy)?;
     Ok(key)
 }
 

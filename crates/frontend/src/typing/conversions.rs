@@ -3,18 +3,30 @@
 use anabranch_table::{ColumnType, Value};
 
 use super::parameters::{can_yield_operand, list_result_values};
+use super::postgresql::{
+    check_compared_casts, check_json_condition, compare_json_values, convert_extracted_values,
+};
 use super::{Inference, ValueType, unite_types};
 use crate::{
     CAST_FUNCTION, Expression, ExpressionKind, Operator, Result, Select, Source, StatementError,
-    SubqueryKind, TIME_BOUND_CAST, TIME_SEPARATOR_CAST, is_invalid_time, is_time_bound,
-    normalize_text,
+    SubqueryKind, TIME_BOUND_CAST, is_invalid_time, is_time_bound, normalize_text,
 };
+
+/// What values are compared for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Comparison {
+    Equality,
+    Order,
+    /// One of them is the result, as in `max(a, b)`.
+    Selection,
+}
 
 /// Makes the first of `operands` comparable with each of the others. An operand may be a row value
 /// or a query, whose columns are compared by position.
 pub(super) fn convert_compared(
     inference: &mut Inference,
     mut operands: Vec<&mut Expression>,
+    comparison: Comparison,
 ) -> Result<()> {
     let column_count = get_column_count(operands[0]);
     let mut column_counts = operands.iter().map(|operand| get_column_count(operand));
@@ -45,7 +57,7 @@ pub(super) fn convert_compared(
     }
     for index in 0..column_count {
         let values = operands.iter_mut().filter_map(|operand| get_column(operand, index));
-        convert_compared_values(inference, &mut values.collect::<Vec<_>>())?;
+        convert_compared_values(inference, &mut values.collect::<Vec<_>>(), comparison)?;
     }
     operands.into_iter().filter(|operand| is_row_query(operand)).for_each(remove_unused_select);
     Ok(())
@@ -93,7 +105,11 @@ fn remove_unused_select(operand: &mut Expression) {
 fn convert_compared_values(
     inference: &mut Inference,
     values: &mut [&mut Expression],
+    comparison: Comparison,
 ) -> Result<()> {
+    if comparison != Comparison::Selection {
+        convert_extracted_values(inference, values, comparison == Comparison::Order)?;
+    }
     let (subject, others) = (&*values[0], &values[1..]);
     let mut target = None;
     for other in others {
@@ -101,6 +117,12 @@ fn convert_compared_values(
             check_compared_pair(inference, left, right)?;
             target = target.or(find_text_target(inference, left, right));
         }
+    }
+    if comparison != Comparison::Selection
+        && target.is_none()
+        && compare_json_values(inference, values, comparison == Comparison::Order)?
+    {
+        return Ok(());
     }
     // A parameter that is no time fails, as a literal does.
     if values.iter().any(|value| value.value_type == ValueType::TIMESTAMP) {
@@ -110,7 +132,7 @@ fn convert_compared_values(
         }
     }
     if target == Some(ColumnType::Timestamp) {
-        convert_time_separators(inference, values)?;
+        convert_invalid_times(inference, values, comparison)?;
     }
     match target {
         Some(target) => values.iter_mut().for_each(|value| normalize_value(value, target)),
@@ -119,31 +141,35 @@ fn convert_compared_values(
     Ok(())
 }
 
-/// A parameter makes `datetime()` compare in the canonical spelling, whose `T` follows a space. Text such
-/// as `2026-03-01 24:00:00`, which cannot be normalized, would then precede every time of its day.
-fn convert_time_separators(inference: &Inference, values: &mut [&mut Expression]) -> Result<()> {
-    // Text that can meet other text must keep its spelling, or equal values would differ.
+/// The canonical spelling has a `T`, which follows a space. Text such as `2026-03-01 24:00:00`, which
+/// cannot be normalized, would therefore precede every time of its day.
+fn convert_invalid_times(
+    inference: &Inference,
+    values: &mut [&mut Expression],
+    comparison: Comparison,
+) -> Result<()> {
     let has_text = |value: &&mut Expression| value.value_type.contains(ValueType::TEXT);
-    if has_text(&values[0]) && values[1..].iter().any(has_text) {
-        return Ok(());
+    let meets_text = has_text(&values[0]) && values[1..].iter().any(has_text);
+    let has_parameter = values.iter().any(|value| depends_on_parameter(inference, value));
+    if !meets_text
+        && !has_parameter
+        && let Some(text) = values.iter().find_map(|value| find_invalid_time(value))
+    {
+        inference.refuse_new_text(format!(
+            "cannot compare '{text:.40}' with a TIMESTAMP; write a time such as '2026-02-28 23:59:59.999999'"
+        ))?;
     }
-    let has_parameter = |value: &Expression| depends_on_parameter(inference, value);
-    if !values.iter().any(|value| has_parameter(value)) {
-        // A conversion would change the result of a published migration.
-        let literal = values.iter().find_map(|value| find_invalid_time(value));
-        return literal.map_or(Ok(()), |text| {
-            inference.refuse_new_text(format!(
-                "cannot compare '{text:.40}' with a TIMESTAMP; write a time such as '2026-02-28 23:59:59.999999'"
-            ))
-        });
-    }
-    for value in values {
-        let value_type = value.value_type;
-        if value_type.contains(ValueType::TEXT)
-            && (has_parameter(value) || find_invalid_time(value).is_some())
-        {
-            let arguments =
-                vec![std::mem::take(*value), Expression::from_text(TIME_SEPARATOR_CAST)];
+    // Such text equals no time in any spelling, and text that is returned must keep its own.
+    let is_ordered = match comparison {
+        Comparison::Equality => false,
+        Comparison::Order => true,
+        Comparison::Selection => has_parameter && !meets_text,
+    };
+    let Some(target) = inference.invalid_time_cast.filter(|_| is_ordered) else { return Ok(()) };
+    for value in values.iter_mut().filter(|value| has_text(value)) {
+        if value.get_text().is_none_or(is_invalid_time) {
+            let value_type = value.value_type;
+            let arguments = vec![std::mem::take(*value), Expression::from_text(target)];
             **value = Expression::from_call(CAST_FUNCTION, arguments, value_type);
         }
     }
@@ -194,6 +220,7 @@ fn check_compared_pair(
 ) -> Result<()> {
     record_comparison(inference, left, right);
     inference.check_compared_literal(left, right)?;
+    check_compared_casts(inference, left, right)?;
     if left.value_type == ValueType::BLOB
         && let Some(text) = find_literal(right, &|text| text.contains('\\'))
     {
@@ -297,7 +324,7 @@ pub(crate) fn check_set_operands(
         };
         if values.iter().any(is_typed) && values.iter().any(is_spelled) {
             inference.refuse_new_text(format!(
-                "UNION, INTERSECT and EXCEPT cannot compare values that can be a {target} or text; cast them to one type, as in x::{target} or x::TEXT"
+                "UNION, INTERSECT and EXCEPT cannot compare values that can be a {target} or text; cast them to one type, as in x::{target} or CAST(x AS TEXT)"
             ))?;
         }
     }
@@ -408,6 +435,7 @@ pub(crate) fn convert_condition(
     inference: &mut Inference,
     condition: &mut Expression,
 ) -> Result<()> {
+    check_json_condition(condition)?;
     inference.require_type(condition, ColumnType::Boolean);
     if is_untyped(condition) {
         normalize_value(condition, ColumnType::Boolean);

@@ -2,8 +2,9 @@
 
 use anabranch_table::ColumnType;
 
-use super::conversions::{convert_compared, unify_alternatives};
+use super::conversions::{Comparison, convert_compared, unify_alternatives};
 use super::operations::{create_operation, infer_case, is_case_result};
+use super::postgresql::{translate_cast, translate_json_call};
 use super::{Inference, ValueType, select_operands};
 use crate::{
     CAST_FUNCTION, CLOCK_FUNCTION, Call, DATE_CAST, Expression, ExpressionKind, NUMERIC_CAST,
@@ -39,7 +40,11 @@ pub(crate) fn create_call(
     mut arguments: Vec<Expression>,
 ) -> Result<Expression> {
     if inference.has_fixed_clock {
-        replace_clock_reads(&mut call, &mut arguments);
+        add_implied_time(&mut call, &mut arguments);
+    }
+    record_sort_keys(inference, &call, &arguments);
+    if let Some(value_type) = translate_json_call(inference, &mut call, &mut arguments)? {
+        return Ok(Expression::new(ExpressionKind::Call(call), arguments, value_type));
     }
     let (name, argument_count) = (call.name.as_str(), arguments.len());
     if let (CAST_FUNCTION, [_, target]) = (name, &arguments[..])
@@ -53,7 +58,7 @@ pub(crate) fn create_call(
                 "the escape format of bytea in '{text:.40}' is not supported; write X'...' or '\\x...'::bytea"
             ))?;
         }
-        return Ok(create_strict_cast(inference, arguments, column_type));
+        return create_strict_cast(inference, arguments, column_type);
     }
     for (index, argument) in arguments.iter().enumerate() {
         if let Some(column_type) = get_argument_type(name, index) {
@@ -62,7 +67,6 @@ pub(crate) fn create_call(
             inference.record_text_use(argument);
         }
     }
-    record_sort_keys(inference, &call, &arguments);
     for time in arguments.get_mut(get_time_argument_indexes(name)).unwrap_or_default() {
         if inference
             .find_parameters(time)
@@ -72,6 +76,9 @@ pub(crate) fn create_call(
             let value_type = time.value_type;
             let arguments = vec![std::mem::take(time), Expression::from_text(TIME_ARGUMENT_CAST)];
             *time = Expression::from_call(CAST_FUNCTION, arguments, value_type);
+        }
+        if inference.has_fixed_clock {
+            replace_clock_read(time);
         }
     }
     // The comparison normalizes the text of a column, which must be returned as it is.
@@ -86,7 +93,7 @@ pub(crate) fn create_call(
         return create_operation(inference, Operator::Case { has_base: false }, operands);
     }
     if matches!(name, "max" | "min" | "nullif") && argument_count > 1 {
-        convert_compared(inference, arguments.iter_mut().collect())?;
+        convert_compared(inference, arguments.iter_mut().collect(), Comparison::Selection)?;
     }
     if let (true, [first, ..]) = (is_numeric_function(name), &arguments[..]) {
         inference.check_arithmetic(first.value_type)?;
@@ -102,8 +109,8 @@ pub(crate) fn create_call(
     Ok(Expression::new(ExpressionKind::Call(call), arguments, value_type))
 }
 
-/// Passes [`CLOCK_FUNCTION`] to a date function for each time argument that is `'now'` or omitted.
-fn replace_clock_reads(call: &mut Call, arguments: &mut Vec<Expression>) {
+/// Passes `'now'` to a date function that reads the clock without it.
+fn add_implied_time(call: &mut Call, arguments: &mut Vec<Expression>) {
     if matches!(call.name.as_str(), "current_date" | "current_time") && arguments.is_empty() {
         call.name.replace_range(.."current_".len(), "");
     }
@@ -111,10 +118,22 @@ fn replace_clock_reads(call: &mut Call, arguments: &mut Vec<Expression>) {
     if indexes.len() == 1 && arguments.len() == indexes.start {
         arguments.push(Expression::from_text("now"));
     }
-    for time in arguments.get_mut(indexes).unwrap_or_default() {
-        if time.get_text().is_some_and(|text| text.eq_ignore_ascii_case("now")) {
-            *time = Expression::from_call(CLOCK_FUNCTION, Vec::new(), ValueType::TEXT);
-        }
+    let is_subsecond =
+        |text: &str| ["subsec", "subsecond"].iter().any(|it| text.eq_ignore_ascii_case(it));
+    if indexes.len() == 1
+        && arguments.get(indexes.start).and_then(Expression::get_text).is_some_and(is_subsecond)
+    {
+        arguments.insert(indexes.start, Expression::from_text("now"));
+    }
+}
+
+/// Passes `time`, an argument of a date function, through [`CLOCK_FUNCTION`] if it can be `'now'`.
+fn replace_clock_read(time: &mut Expression) {
+    let value_type = time.value_type;
+    if value_type.intersects(ValueType::TEXT | ValueType::BLOB)
+        && time.get_text().is_none_or(|text| text.eq_ignore_ascii_case("now"))
+    {
+        *time = Expression::from_call(CLOCK_FUNCTION, vec![std::mem::take(time)], value_type);
     }
 }
 
@@ -210,7 +229,7 @@ fn create_strict_cast(
     inference: &mut Inference,
     mut arguments: Vec<Expression>,
     column_type: ColumnType,
-) -> Expression {
+) -> Result<Expression> {
     if let ExpressionKind::Parameter(index) = arguments[0].kind {
         let is_date = arguments[1].get_text() == Some(DATE_CAST);
         inference.parameters[index].date_cast_count += usize::from(is_date);
@@ -221,6 +240,7 @@ fn create_strict_cast(
     } else if column_type == ColumnType::Timestamp {
         inference.record_time_use(&arguments[0]);
     }
+    let markers = translate_cast(inference, &mut arguments, column_type)?;
     // At run time a BOOLEAN looks like an INTEGER, and a `numeric` like a REAL.
     let source = match arguments[0].value_type {
         source if source.is_only(ValueType::ANY_BOOLEAN) => Some(ColumnType::Boolean),
@@ -228,14 +248,14 @@ fn create_strict_cast(
     };
     arguments.extend(source.map(|source| Expression::from_text(source.as_str())));
     let is_numeric = arguments[1].get_text() == Some(NUMERIC_CAST);
-    let value_type = if is_numeric { ValueType::DECIMAL } else { column_type.into() };
+    let value_type = if is_numeric { ValueType::DECIMAL } else { markers | column_type.into() };
     let call = Expression::from_call(CAST_FUNCTION, arguments, value_type);
-    match column_type {
+    Ok(match column_type {
         // SQLite's own cast gives the result the affinity of its type.
         ColumnType::Integer | ColumnType::Real | ColumnType::Text => {
             let kind = ExpressionKind::Operation(Operator::Cast(column_type));
             Expression::new(kind, vec![call], value_type)
         }
         _ => call,
-    }
+    })
 }

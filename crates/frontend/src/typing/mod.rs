@@ -9,6 +9,7 @@ mod functions;
 mod literals;
 mod operations;
 mod parameters;
+mod postgresql;
 mod value_type;
 
 use std::collections::{HashMap, HashSet};
@@ -17,6 +18,10 @@ use anabranch_table::ColumnType;
 pub(crate) use conversions::{check_set_operands, convert_condition, unify_alternatives};
 pub(crate) use functions::{create_call, is_aggregate};
 pub(crate) use operations::create_operation;
+pub use postgresql::TextRole;
+pub(crate) use postgresql::{
+    collate_json_values, convert_json_key, convert_json_position, convert_json_results,
+};
 pub use value_type::ValueType;
 
 use self::parameters::{QueryColumn, can_yield_operand, list_result_values};
@@ -35,6 +40,10 @@ pub struct Parameter {
     /// The number of its uses, and of those among them that are a cast to `DATE`.
     pub(crate) use_count: usize,
     date_cast_count: usize,
+    /// The number of its casts to a time without a zone, which include those to `DATE`.
+    local_time_cast_count: usize,
+    /// Whether it is the operand of `::int`.
+    pub has_integer_cast: bool,
     /// Whether some use calls for text, so that its spelling matters whatever its type is.
     pub has_text_use: bool,
     /// Whether some use reads it as a time, whatever its type is.
@@ -56,8 +65,13 @@ pub(crate) struct Inference {
     pub is_lenient: bool,
     /// As [`crate::Catalog::is_new_text`]. It is false inside a view.
     pub is_new_text: bool,
-    /// Whether date functions read [`crate::CLOCK_FUNCTION`] instead of SQLite's clock.
-    pub has_fixed_clock: bool,
+    /// As [`crate::Catalog::role`]. It is [`TextRole::Stored`] inside a view.
+    pub role: TextRole,
+    /// Whether date functions read [`crate::CLOCK_FUNCTION`]. SQLite would read its clock again for
+    /// `RETURNING` and each upsert, which are separate queries.
+    has_fixed_clock: bool,
+    /// The cast of text that is ordered against a TIMESTAMP. An applied migration has none.
+    invalid_time_cast: Option<&'static str>,
     /// The columns of each item that has a query, if the statement has parameters.
     query_parameters: HashMap<NodeId, Vec<QueryColumn>>,
     /// The item and the index of each result column that is known to have no affinity.
@@ -65,9 +79,14 @@ pub(crate) struct Inference {
 }
 
 impl Parameter {
-    /// Returns whether all its uses are casts to `DATE`.
+    /// Returns whether all its uses are casts to `DATE`, or comparisons with such a cast.
     pub fn is_date(&self) -> bool {
         self.use_count > 0 && self.date_cast_count == self.use_count
+    }
+
+    /// Returns whether all its uses are casts to a time without a zone.
+    pub fn is_local_time(&self) -> bool {
+        self.use_count > 0 && self.local_time_cast_count == self.use_count
     }
 
     fn expect_type(&mut self, column_type: ColumnType) {
@@ -78,13 +97,18 @@ impl Parameter {
 
 impl Inference {
     pub fn new(parameter_count: usize, catalog: &Catalog<'_>) -> Self {
-        let Catalog { is_lenient, is_new_text, .. } = *catalog;
+        let Catalog { is_lenient, is_new_text, role, .. } = *catalog;
         let parameters = vec![Parameter::default(); parameter_count];
         Self {
             parameters,
             is_lenient,
             is_new_text,
-            has_fixed_clock: false,
+            role,
+            has_fixed_clock: role.is_statement(),
+            invalid_time_cast: match role.is_statement() {
+                true => Some(crate::TIME_SEPARATOR_CAST),
+                false => is_new_text.then_some(crate::VALID_TIME_CAST),
+            },
             query_parameters: HashMap::new(),
             computed_columns: HashSet::new(),
         }

@@ -2,17 +2,23 @@
 
 use anabranch_table::ColumnType;
 
-use super::conversions::{convert_compared, convert_condition, create_bit, unify_alternatives};
+use super::conversions::{
+    Comparison, convert_compared, convert_condition, create_bit, unify_alternatives,
+};
+use super::postgresql::translate_operation;
 use super::{Inference, ValueType, select_operands, unite_types};
 use crate::{Expression, ExpressionKind, Operator, Result};
 
 /// Returns the typed node for `operator`, whose `operands` it converts as necessary.
 pub(crate) fn create_operation(
     inference: &mut Inference,
-    operator: Operator,
+    mut operator: Operator,
     mut operands: Vec<Expression>,
 ) -> Result<Expression> {
     use Operator::*;
+    if let Some(node) = translate_operation(inference, &mut operator, &mut operands)? {
+        return Ok(node);
+    }
     // SQLite reads `x IS TRUE` as a truth test only if no column is named `true`.
     if let (Is | IsNot, [tested, keyword]) = (operator, &mut operands[..])
         && let ExpressionKind::Boolean(is_true) = keyword.skip_collations().kind
@@ -25,13 +31,10 @@ pub(crate) fn create_operation(
         result_type
     };
     let value_type = match operator {
-        Like | Glob | Regexp => expect_operands(ColumnType::Text, ValueType::TRUTH),
-        Concatenate => {
-            let column_type = infer_concatenated_type(inference, &operands)?;
-            operands.iter().for_each(|operand| inference.suggest_type(operand, column_type));
-            operands.iter().for_each(|operand| inference.record_text_use(operand));
-            ValueType::TEXT
+        Like | CaseInsensitiveLike | Glob | Regexp | PosixRegexp => {
+            expect_operands(ColumnType::Text, ValueType::TRUTH)
         }
+        Concatenate => return create_concatenation(inference, operands),
         BitAnd | BitOr | BitNot | ShiftLeft | ShiftRight => {
             expect_operands(ColumnType::Integer, ValueType::INTEGER)
         }
@@ -39,9 +42,12 @@ pub(crate) fn create_operation(
             operands.iter_mut().try_for_each(|operand| convert_condition(inference, operand))?;
             ValueType::TRUTH
         }
-        Equal | NotEqual | Is | IsNot | Less | LessOrEqual | Greater | GreaterOrEqual | Between
-        | InList | InQuery => {
-            convert_compared(inference, operands.iter_mut().collect())?;
+        Equal | NotEqual | Is | IsNot | InList | InQuery => {
+            convert_compared(inference, operands.iter_mut().collect(), Comparison::Equality)?;
+            ValueType::TRUTH
+        }
+        Less | LessOrEqual | Greater | GreaterOrEqual | Between => {
+            convert_compared(inference, operands.iter_mut().collect(), Comparison::Order)?;
             ValueType::TRUTH
         }
         Add | Subtract | Multiply | Divide | Remainder | Negate => {
@@ -60,6 +66,17 @@ pub(crate) fn create_operation(
         ExtractValue | Row => ValueType::UNKNOWN,
     };
     Ok(Expression::new(ExpressionKind::Operation(operator), operands, value_type))
+}
+
+/// Returns the node for SQLite's `||`.
+pub(super) fn create_concatenation(
+    inference: &mut Inference,
+    operands: Vec<Expression>,
+) -> Result<Expression> {
+    let column_type = infer_concatenated_type(inference, &operands)?;
+    operands.iter().for_each(|operand| inference.suggest_type(operand, column_type));
+    operands.iter().for_each(|operand| inference.record_text_use(operand));
+    Ok(Expression::new(ExpressionKind::Operation(Operator::Concatenate), operands, ValueType::TEXT))
 }
 
 /// Returns the type of a parameter among the `operands` of `||`. Beside a BLOB, PostgreSQL reads
@@ -132,7 +149,7 @@ pub(super) fn infer_case(
     let is_result = |index| is_case_result(index, operand_count, has_base);
     let conditions = select_operands(operands, |index| !is_result(index));
     if has_base {
-        convert_compared(inference, conditions)?;
+        convert_compared(inference, conditions, Comparison::Equality)?;
     } else {
         conditions.into_iter().try_for_each(|condition| convert_condition(inference, condition))?;
     }

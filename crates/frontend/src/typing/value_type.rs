@@ -35,7 +35,15 @@ bitflags::bitflags! {
         const DATE_PART = 1 << 11;
         /// Marks a set whose actual kind depends on data or parameters, so that none is predicted.
         const DYNAMIC = 1 << 12;
+        /// Marks a value that a cast to JSON or JSONB yields, or a part of one.
+        const JSON_CAST = 1 << 13;
+        /// Marks those of a cast to JSONB.
+        const JSONB_CAST = 1 << 14;
+        /// Marks the result of `->` or `->>` with a key, on a JSON value.
+        const EXTRACTED = 1 << 15;
 
+        /// The markers of a value's origin, which are no kinds. A stored text has none.
+        const MARKERS = Self::JSON_CAST.bits() | Self::JSONB_CAST.bits() | Self::EXTRACTED.bits();
         /// The kinds that are true or false.
         const ANY_BOOLEAN = Self::BOOLEAN.bits() | Self::TRUTH.bits();
         /// The kinds that SQLite holds as an integer.
@@ -73,7 +81,7 @@ impl ValueType {
 
     /// Returns whether there are values other than NULL, and all of them are of `kinds`.
     pub fn is_only(self, kinds: Self) -> bool {
-        !self.is_empty() && kinds.contains(self - Self::DYNAMIC)
+        !self.is_empty() && kinds.contains(self - Self::DYNAMIC - Self::MARKERS)
     }
 
     /// Returns the type in which the engine returns all values, if there is one.
@@ -103,7 +111,8 @@ impl ValueType {
     }
 
     fn find_candidate(self, candidates: &[(Self, ColumnType)]) -> Option<ColumnType> {
-        let found = candidates.iter().find(|(kinds, _)| !self.is_empty() && kinds.contains(self));
+        let own = self - Self::MARKERS;
+        let found = candidates.iter().find(|(kinds, _)| !own.is_empty() && kinds.contains(own));
         found.map(|(_, column_type)| *column_type)
     }
 

@@ -28,7 +28,7 @@ use crate::command::{Command, parse_commands};
 use crate::error::{Result, WireError, sqlstate};
 use crate::numeric::parse_numeric;
 use crate::results::ResultShape;
-use crate::values::{DATE_OID, Format, NUMERIC_OID, WireType, is_date_with_offset};
+use crate::values::{DATE_OID, Format, LOCAL_TIME_OID, NUMERIC_OID, WireType, is_date_with_offset};
 
 const MAX_STATEMENT_COUNT: usize = 10_000;
 /// A suspended portal can own a thread.
@@ -50,6 +50,8 @@ pub(super) struct PreparedStatement {
     numeric_parameters: Vec<usize>,
     /// Has those of `numeric_parameters` that are also used as text.
     text_parameters: Vec<usize>,
+    /// The parameters that are cast with `::int`, which rounds their ties as those of a `float8`.
+    rounded_parameters: Vec<usize>,
     has_division: bool,
     /// The parameters that are times by inference, and could be meant as dates.
     time_parameters: Vec<usize>,
@@ -106,6 +108,12 @@ impl PreparedStatement {
                         "would lose its spelling as a number",
                         hint,
                     ));
+                }
+                if matches!(number, Value::Real(real) if real.round() != real.round_ties_even())
+                    && self.rounded_parameters.contains(&index)
+                {
+                    let hint = format!("write ${}::numeric::int", index + 1);
+                    return Err(create_ambiguity_error(index, "could be rounded up or down", hint));
                 }
                 parameters[index] = number;
             }
@@ -220,6 +228,8 @@ impl Session<'_> {
             ambiguous_parameters,
             respelled_parameters,
             date_parameters,
+            local_time_parameters,
+            rounded_parameters,
             time_parameters,
             columns,
             ..
@@ -245,9 +255,10 @@ impl Session<'_> {
             None => false,
         };
         types.resize(types.len().max(inferred_types.len()), None);
-        date_parameters
-            .into_iter()
-            .for_each(|index| types[index] = WireType::find_by_oid(DATE_OID));
+        for (indexes, oid) in [(local_time_parameters, LOCAL_TIME_OID), (date_parameters, DATE_OID)]
+        {
+            indexes.into_iter().for_each(|index| types[index] = WireType::find_by_oid(oid));
+        }
         for (wire_type, inferred) in types.iter_mut().zip(inferred_types) {
             *wire_type = wire_type.or(inferred.map(WireType::from_column_type));
         }
@@ -258,6 +269,7 @@ impl Session<'_> {
             command,
             parameter_types,
             untyped_parameters,
+            rounded_parameters,
             ambiguous_parameters,
             respelled_parameters,
             numeric_parameters,

@@ -12,7 +12,9 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_client::{Connection, Repository, TransactionStatus, has_side_effects};
+use anabranch_client::{
+    Connection, Repository, TransactionStatus, has_side_effects, is_connection_setting,
+};
 use anabranch_sql::{ResultSet, RowSink, Statement, StatementKind};
 use anabranch_table::Value;
 use pgwire::messages::PgWireFrontendMessage as Request;
@@ -26,7 +28,7 @@ use crate::command::{Command, parse_commands};
 use crate::error::{Result, WireError, sqlstate};
 use crate::registry::Registration;
 use crate::results::{ResultShape, ResultWriter};
-use crate::settings::{SCHEMA_VERSION, Settings, get_setting_name, list_startup_settings};
+use crate::settings::{Settings, get_setting_name, list_startup_settings};
 use crate::startup::{StartupParameters, create_unexpected_message_error};
 use crate::transport::Transport;
 
@@ -74,7 +76,7 @@ impl<'a> Session<'a> {
         let (mut connection, mut settings) = (repository.connect_sql()?, Settings::default());
         register_catalog(&mut connection, &identity);
         for (name, value) in list_startup_settings(parameters) {
-            if name == SCHEMA_VERSION {
+            if is_connection_setting(name) {
                 connection
                     .query(&format!("SET {name} = {}", Value::from(value).to_sql_literal()), &[])?;
             } else {
@@ -431,6 +433,6 @@ impl Executor {
 fn is_session_setting(statement: &Statement) -> bool {
     matches!(
         statement.kind(),
-        StatementKind::Set { name, .. } | StatementKind::Show(name) if name != SCHEMA_VERSION
+        StatementKind::Set { name, .. } | StatementKind::Show(name) if !is_connection_setting(name)
     )
 }

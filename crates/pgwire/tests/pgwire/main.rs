@@ -4,6 +4,7 @@ mod external_drivers;
 mod lifecycle;
 mod portals;
 mod postgresql_comparison;
+mod postgresql_syntax;
 mod queries;
 mod support;
 mod transactions;

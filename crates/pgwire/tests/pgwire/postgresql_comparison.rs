@@ -190,18 +190,10 @@ impl Case {
         if self.spelling.ends_with(".9999996") {
             Some("seventh fractional digit")
         } else if !is_integer
-            && (self.sql.contains("::float4")
-                || self.sql.contains("SET t =") && self.parameter_type == Some(Type::FLOAT4))
+            && self.sql.contains("SET t =")
+            && self.parameter_type == Some(Type::FLOAT4)
         {
-            Some("`0.1::float4`")
-        } else if ["+02:00", "-05", "+01", "+02"]
-            .iter()
-            .any(|offset| self.spelling.ends_with(offset))
-            && ["'::date", "1::date", "::timestamp"]
-                .iter()
-                .any(|it| self.sql.replace("timestamptz", "").contains(it))
-        {
-            Some("+02'::timestamp`")
+            Some("a `float4` parameter")
         } else if self.sql.contains("SET t =")
             && (is_same_as(ColumnType::Timestamp)
                 || is_same_as(ColumnType::Real)
@@ -211,17 +203,6 @@ impl Case {
                 self.parameter_type != Some(Type::NUMERIC)
                     || ["1e1", "010"].contains(&self.spelling)
             })
-        } else if self.sql.contains("at::date = ")
-            && !self.sql.contains("::time")
-            && self.parameter_type.as_ref().is_none_or(|it| *it == Type::UNKNOWN)
-            && self.spelling.contains([':', '+'])
-        {
-            Some("`t::date = ")
-        } else if self.sql.contains("($1)::bigint")
-            && self.parameter_type == Some(Type::NUMERIC)
-            && self.spelling == "2.5"
-        {
-            Some("`$1::int`")
         } else if self.spelling.parse::<f64>().is_ok()
             && self.sql.contains('\'')
             && !self.sql.contains("'::")
@@ -280,13 +261,13 @@ fn list_cases(family: &Family) -> Vec<Case> {
 }
 
 /// A server that listens only on a socket in its own directory.
-struct PostgresqlServer(tempfile::TempDir);
+pub struct PostgresqlServer(tempfile::TempDir);
 
 impl PostgresqlServer {
     /// PostgreSQL refuses to run as root.
     const UNPRIVILEGED_ID: u32 = 65_534;
 
-    fn start() -> Self {
+    pub fn start() -> Self {
         let server = Self(tempfile::tempdir().unwrap());
         if server.0.path().metadata().unwrap().uid() == 0 {
             std::os::unix::fs::chown(server.0.path(), Some(Self::UNPRIVILEGED_ID), None).unwrap();
@@ -298,10 +279,14 @@ impl PostgresqlServer {
         assert!(server.run_pg_ctl(&[
             "initdb",
             "-o",
-            "--no-sync --auth=trust --username=postgres --locale=C"
+            "--no-sync --auth=trust --username=postgres --locale=C.UTF-8"
         ]));
         assert!(server.run_pg_ctl(&["start", "--log=log", "-o", &options]));
         server
+    }
+
+    pub async fn connect(&self) -> Client {
+        connect_with(Config::new().host_path(self.0.path()).user("postgres")).await.unwrap()
     }
 
     fn run_pg_ctl(&self, arguments: &[&str]) -> bool {
@@ -322,8 +307,7 @@ impl Drop for PostgresqlServer {
 #[ignore = "needs the programs that .ci/install-drivers installs"]
 async fn typed_comparisons_and_parameters_agree_with_postgresql() {
     let (postgresql, server) = (PostgresqlServer::start(), TestServer::start());
-    let reference =
-        connect_with(Config::new().host_path(postgresql.0.path()).user("postgres")).await.unwrap();
+    let reference = postgresql.connect().await;
     let (client, cases) =
         (server.connect().await, FAMILIES.iter().flat_map(list_cases).collect_vec());
     let scratch_table =

@@ -106,3 +106,36 @@ async fn transaction_modes_apply_and_are_shown() {
     ];
     assert_steps(&server.connect().await, &steps).await;
 }
+
+#[tokio::test]
+async fn switch_moves_only_its_own_connection() {
+    let server = TestServer::start();
+    let (client, switcher) = (server.connect().await, server.connect().await);
+    let count = "SELECT count(*) FROM issues";
+    let insert = "INSERT INTO issues (id) VALUES ('c')";
+    assert_steps(&switcher, &[("SELECT anabranch_create_branch('draft')", "draft")]).await;
+    assert_steps(&switcher, &[("SELECT anabranch_switch('draft')", "draft"), (count, "2")]).await;
+    for sql in [
+        count,
+        insert,
+        "BEGIN; DELETE FROM issues",
+        "CREATE TABLE t (id INTEGER)",
+        "SELECT anabranch_commit('Edit')",
+        "SELECT anabranch_reset('HEAD~1', 'hard')",
+        "SET branch = 'main'",
+    ] {
+        assert_steps(&client, &[(sql, "55000"), ("ROLLBACK", "")]).await;
+    }
+    assert_eq!(crate::support::get_sqlstate(client.execute(insert, &[]).await), "55000");
+    let mut config = server.create_config();
+    let refused = crate::support::connect_with(config.options("-c branch=main")).await;
+    assert_eq!(crate::support::get_sqlstate(refused), "55000");
+
+    // A failed switch leaves the connection's branch as it was.
+    assert_steps(&client, &[("SELECT anabranch_switch('absent')", "42704"), (insert, "55000")])
+        .await;
+    assert_steps(&client, &[("SHOW branch", "main"), ("SELECT anabranch_switch('main')", "main")])
+        .await;
+    assert_steps(&client, &[(insert, ""), (count, "3")]).await;
+    assert_steps(&switcher, &[(count, "55000"), ("SET branch = 'main'", ""), (count, "3")]).await;
+}

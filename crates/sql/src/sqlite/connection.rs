@@ -190,6 +190,7 @@ impl Connection {
     pub(crate) fn resolve_statement(
         &self,
         text: &str,
+        role: frontend::TextRole,
         parameter_types: &[ValueType],
     ) -> Result<Resolved, SqlError> {
         let find_table = |name: &str| {
@@ -202,6 +203,7 @@ impl Connection {
             find_external_table: Some(&find_table),
             view_cache: Some(&self.view_cache),
             is_new_text: true,
+            role,
             ..Catalog::new(schema)
         };
         Ok(resolve_statement(&catalog, text, parameter_types)?)

@@ -2,7 +2,7 @@
 
 use anabranch_frontend::{
     DATE_CAST, NUMERIC_CAST, TIME_ARGUMENT_CAST, TIME_BOUND_CAST, TIME_SEPARATOR_CAST,
-    is_invalid_time, is_time_bound, normalize_text,
+    VALID_TIME_CAST, is_invalid_time, is_time_bound, normalize_text,
 };
 use anabranch_table::{ColumnType, Row, Value, parse_local_timestamp};
 use rusqlite::functions::Context as Call;
@@ -27,6 +27,14 @@ pub(super) fn cast_value(call: &Call<'_>) -> Result<Value, SqlError> {
     }
     if target == TIME_SEPARATOR_CAST {
         return Ok(replace_time_separator(convert_value(call.get_raw(0), None)?));
+    }
+    if target == VALID_TIME_CAST {
+        return match convert_value(call.get_raw(0), None)? {
+            Value::Text(text) if is_invalid_time(&text) => Err(SqlError::Evaluation(format!(
+                "cannot compare '{text:.40}' with a TIMESTAMP, because it is no valid time"
+            ))),
+            value => Ok(value),
+        };
     }
     if target == TIME_BOUND_CAST {
         return Ok(match convert_value(call.get_raw(0), None)? {
@@ -88,7 +96,14 @@ fn respell_time_argument(value: Value) -> Value {
 /// Implements [`TIME_SEPARATOR_CAST`].
 fn replace_time_separator(value: Value) -> Value {
     match value {
-        Value::Text(text) if is_invalid_time(&text) => Value::Text(text.replacen(' ', "T", 1)),
+        Value::Text(text) if is_invalid_time(&text) => {
+            // The end of a day in any zone follows its last time, and precedes the next day.
+            let last_time = text.replacen(" 24:00:00", " 23:59:59.999999", 1);
+            Value::Text(match ColumnType::Timestamp.parse_text(&last_time) {
+                Ok(time) => format!("{time}+"),
+                Err(_) => text.replacen(' ', "T", 1),
+            })
+        }
         _ => value,
     }
 }

@@ -64,7 +64,7 @@ impl DateEvaluator {
 }
 
 /// Returns the text that SQLite reads from `argument`, which ends at its first NUL.
-fn get_text(argument: RawValue<'_>) -> &str {
+pub(super) fn get_text(argument: RawValue<'_>) -> &str {
     let (RawValue::Text(bytes) | RawValue::Blob(bytes)) = argument else { return "" };
     str::from_utf8(bytes.split(|byte| *byte == 0).next().unwrap_or_default()).unwrap_or_default()
 }

@@ -13,7 +13,7 @@ use rusqlite::functions::{Context as Call, FunctionFlags};
 use rusqlite::types::ValueRef as RawValue;
 
 use super::conversions::{cast_value, normalize_value, pack_row};
-use super::date_functions::{DATE_FUNCTIONS, DateEvaluator};
+use super::date_functions::{DATE_FUNCTIONS, DateEvaluator, get_text};
 use super::exact_sum::register_exact_sum;
 use super::types::{FunctionResult, convert_value};
 use super::{Context, Mode, Scope};
@@ -68,7 +68,7 @@ pub(super) struct FunctionRegistry<'a> {
 
 impl FunctionRegistry<'_> {
     /// Registers `body`. If `is_constant`, SQLite evaluates it once for constant arguments.
-    fn register(
+    pub(super) fn register(
         &self,
         name: &str,
         argument_count: i32,
@@ -96,7 +96,10 @@ impl FunctionRegistry<'_> {
                 Ok(Value::Timestamp(context.lock().scope.start_time))
             })?;
         }
-        self.register(CLOCK_FUNCTION, 0, true, |_, context| {
+        self.register(CLOCK_FUNCTION, 1, true, |call, context| {
+            if !get_text(call.get_raw(0)).eq_ignore_ascii_case("now") {
+                return convert_value(call.get_raw(0), None);
+            }
             // SQLite's clock also has whole milliseconds.
             let read_clock = || UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64 * 1000;
             Ok(Value::Timestamp(*context.lock().scope.clock_time.get_or_insert_with(read_clock)))
@@ -108,7 +111,9 @@ impl FunctionRegistry<'_> {
             let row_count = context.lock().scope.get_data()?.1.get_rows_tree(table).len();
             Ok(Value::Integer(row_count as i64))
         })?;
-        if mode == Mode::Deterministic {
+        if mode == Mode::Interactive {
+            self.register_postgresql_functions()?;
+        } else {
             register_exact_sum(self.connection)?;
             for (name, is_first_row) in [(EXEMPT_FUNCTION, true), (CHARGE_FUNCTION, false)] {
                 self.register(name, -1, false, move |call, context| {

@@ -6,6 +6,8 @@ mod conversions;
 mod date_functions;
 mod exact_sum;
 mod functions;
+mod json_value;
+mod postgresql;
 mod row_table;
 mod startup;
 mod types;

@@ -9,6 +9,7 @@ mod foreign_keys;
 mod keys;
 mod logic_test;
 mod planner;
+mod postgresql_syntax;
 mod read_ahead;
 mod read_log;
 mod resolution;

@@ -1,0 +1,141 @@
+//! The functions to which a statement's PostgreSQL syntax is translated. No stored text calls them.
+
+use anabranch_frontend::{
+    CHECK_CAST_FUNCTION, DATE_CAST, FOLD_CASE_FUNCTION, FORMAT_FUNCTION, JSON_COLLATION,
+    JSON_KEY_FUNCTION, JSON_MERGE_FUNCTION, JSON_NULLIF_FUNCTION, JSON_TEXT_FUNCTION, JSONB_CAST,
+    POSIX_MATCH_FUNCTION, find_cast_difference,
+};
+use anabranch_table::Value;
+use regex::bytes::{Regex, RegexBuilder};
+use rusqlite::functions::Context as Call;
+
+use super::functions::FunctionRegistry;
+use super::json_value::{JsonValue, compute_sort_key};
+use super::types::convert_value;
+use crate::SqlError;
+
+type Body = fn(&Call<'_>, Value) -> Result<Value, SqlError>;
+
+/// Each with its argument count. The body also gets the first argument, which is not NULL.
+const FUNCTIONS: [(&str, i32, Body); 8] = [
+    (CHECK_CAST_FUNCTION, 2, check_cast),
+    (FORMAT_FUNCTION, 2, format_value),
+    (FOLD_CASE_FUNCTION, 1, |_, value| Ok(fold_case(value))),
+    (POSIX_MATCH_FUNCTION, 2, match_posix_pattern),
+    (JSON_KEY_FUNCTION, 1, |_, value| Ok(Value::Blob(compute_sort_key(&value.to_string())))),
+    (JSON_NULLIF_FUNCTION, 2, nullify_equal_json),
+    (JSON_TEXT_FUNCTION, 1, |_, value| unquote_json(value)),
+    (JSON_MERGE_FUNCTION, 2, merge_json),
+];
+
+impl FunctionRegistry<'_> {
+    pub(super) fn register_postgresql_functions(&self) -> rusqlite::Result<()> {
+        for (name, argument_count, body) in FUNCTIONS {
+            self.register(name, argument_count, true, move |call, _| {
+                match get_argument(call, 0)? {
+                    Value::Null => Ok(Value::Null),
+                    first => body(call, first),
+                }
+            })?;
+        }
+        self.connection.create_collation(JSON_COLLATION, |left, right| {
+            compute_sort_key(left).cmp(&compute_sort_key(right))
+        })
+    }
+}
+
+fn get_argument(call: &Call<'_>, index: usize) -> Result<Value, SqlError> {
+    convert_value(call.get_raw(index), None)
+}
+
+fn check_cast(call: &Call<'_>, value: Value) -> Result<Value, SqlError> {
+    let difference = find_cast_difference(&value, call.get_raw(1).as_str().unwrap_or_default());
+    difference.map_or(Ok(value), |message| Err(SqlError::Evaluation(message)))
+}
+
+fn format_value(call: &Call<'_>, value: Value) -> Result<Value, SqlError> {
+    Ok(Value::Text(match (&value, call.get_raw(1).as_str().unwrap_or_default()) {
+        (_, JSONB_CAST) => parse_json(&value)?.to_string(),
+        (Value::Text(time), DATE_CAST) => time.split('T').next().unwrap_or_default().to_owned(),
+        (Value::Text(time), "TIMESTAMP") => {
+            let time = time.trim_end_matches('Z').trim_end_matches('0').trim_end_matches('.');
+            time.replace('T', " ") + "+00"
+        }
+        (Value::Real(real), _) => format_real(*real),
+        _ => return Ok(value),
+    }))
+}
+
+/// Returns the shortest text that denotes `real`, with an exponent where a `float8` has one.
+fn format_real(real: f64) -> String {
+    let scientific = format!("{real:e}");
+    match scientific.split_once('e').and_then(|it| Some((it.0, it.1.parse::<i32>().ok()?))) {
+        None => scientific.replace("inf", "Infinity"),
+        Some((_, -4..15)) => real.to_string(),
+        Some((mantissa, exponent)) => format!("{mantissa}e{exponent:+03}"),
+    }
+}
+
+/// Each character stays one character, so that `_` in a pattern matches it.
+fn fold_case(value: Value) -> Value {
+    let Value::Text(text) = value else { return value };
+    Value::Text(text.chars().filter_map(|it| it.to_lowercase().next()).collect())
+}
+
+fn match_posix_pattern(call: &Call<'_>, pattern: Value) -> Result<Value, SqlError> {
+    let regexes = match call.get_aux::<[Regex; 2]>(0)? {
+        Some(regexes) => regexes,
+        None => {
+            let compile = |matches_line_break| {
+                let mut builder = RegexBuilder::new(&pattern.to_string());
+                let regex = builder.dot_matches_new_line(matches_line_break).build();
+                regex.map_err(|error| SqlError::Evaluation(error.to_string()))
+            };
+            call.set_aux(0, [compile(false)?, compile(true)?])?
+        }
+    };
+    let subject = match get_argument(call, 1)? {
+        Value::Null => return Ok(Value::Null),
+        Value::Blob(bytes) => bytes,
+        Value::Text(text) => text.into_bytes(),
+        number => number.to_string().into_bytes(),
+    };
+    let is_match = regexes[0].is_match(&subject);
+    if !is_match && subject.contains(&b'\n') && regexes[1].is_match(&subject) {
+        return Err(SqlError::Evaluation(format!(
+            "the pattern '{:.40}' matches only if . matches a line break; start it with (?s) to allow that, or write REGEXP",
+            pattern.to_string()
+        )));
+    }
+    Ok(Value::Boolean(is_match))
+}
+
+fn parse_json(value: &Value) -> Result<JsonValue, SqlError> {
+    let text = value.to_string();
+    JsonValue::parse(&text)
+        .ok_or_else(|| SqlError::Evaluation(format!("'{text:.40}' is not a valid jsonb value")))
+}
+
+fn nullify_equal_json(call: &Call<'_>, value: Value) -> Result<Value, SqlError> {
+    let other = get_argument(call, 1)?;
+    let [key, other_key] = [&value, &other].map(|it| compute_sort_key(&it.to_string()));
+    Ok(if !other.is_null() && key == other_key { Value::Null } else { value })
+}
+
+fn unquote_json(value: Value) -> Result<Value, SqlError> {
+    Ok(match &value {
+        Value::Text(text) if text == "null" => Value::Null,
+        Value::Text(text) if text.starts_with('"') => match parse_json(&value)? {
+            JsonValue::String(text) => Value::Text(text),
+            _ => value,
+        },
+        _ => value,
+    })
+}
+
+fn merge_json(call: &Call<'_>, left: Value) -> Result<Value, SqlError> {
+    Ok(match get_argument(call, 1)? {
+        Value::Null => Value::Null,
+        right => Value::Json(parse_json(&left)?.concatenate(parse_json(&right)?).to_string()),
+    })
+}

@@ -12,7 +12,7 @@
 //! | `compile`, `step` | From statements to steps |
 //! | `execute` | One step, in bulk or by propagation |
 //! | `plan`, `run`, `lineage` | Whole migrations, their results and the origins of their rows |
-//! | `data_flow`, `identity`, `passage`, `retained_cells` | What a migration can do with a table, and what a run did with a row |
+//! | `data_flow`, `identity`, `lost_digits`, `passage`, `retained_cells` | What a migration can do with a table, and what a run did with a row |
 
 mod analysis;
 mod compile;
@@ -23,6 +23,7 @@ mod execute;
 mod file;
 mod identity;
 mod lineage;
+mod lost_digits;
 mod passage;
 mod plan;
 mod retained_cells;
@@ -37,6 +38,7 @@ pub use error::{MigrateError, Result, RowFailure};
 pub use execute::SourceSets;
 pub use file::{MigrationFile, compute_chain_hash, read_migration_directory};
 pub use lineage::{Lineage, LineageMap, Source};
+pub use lost_digits::LostDigits;
 pub use passage::Passage;
 pub use plan::{DroppedRow, LocalOutput, Plan, StepDescription, SyncedInput};
 pub use retained_cells::RetainedCells;

@@ -347,7 +347,7 @@ impl Plan {
     }
 
     /// Returns the state of `run` if this plan's steps produced it.
-    fn check_run<'a>(&self, run: &'a MigrationRun) -> Result<&'a RunState> {
+    pub(crate) fn check_run<'a>(&self, run: &'a MigrationRun) -> Result<&'a RunState> {
         check_chain_hash("run", self.schema.chain_hash, run.0.chain_hash)?;
         if run.0.plan_hash != self.hash || run.0.steps.len() != self.steps.len() {
             return Err(MigrateError::OutdatedRun(self.schema.version));

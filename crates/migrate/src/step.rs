@@ -134,6 +134,8 @@ pub(crate) enum Validation {
     Reject,
     /// Also rejects text that would lose a digit or a plus sign as a number.
     RejectLostDigits,
+    /// As `Reject`, where a new migration has `RejectLostDigits`. Only a late commit is checked for such text.
+    AcceptLostDigits,
     /// For a producer without cells: each of its rows is rejected with this message.
     RejectAll(String),
     /// `INSERT OR IGNORE`: NOT NULL and CHECK omit the row, and the others reject it.

@@ -560,10 +560,11 @@ fn late_commits_follow_a_lost_migration_again() {
     back_up(&remote);
     let authors = ["first", "second"].map(|name| remote.create_clone(name));
     let mut admin = remote.upgrade_to(2);
-    for (id, author) in (2..).zip(&authors) {
+    // The first author accepts the loss of the zeros, and the second yields to its number.
+    for ((id, side), author) in [(2, Side::Ours), (3, Side::Theirs)].into_iter().zip(&authors) {
         author.commit_sql(&format!("INSERT INTO items VALUES ({id}, '007')"));
         author.migrate_from_remote();
-        author.repository.sync(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+        author.repository.sync(None, ConflictPolicy::Choose(side)).unwrap();
     }
     admin.commit_sql("INSERT INTO items VALUES (4, 4)");
     admin.sync();

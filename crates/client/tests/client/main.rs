@@ -22,6 +22,7 @@ mod late_commits;
 mod late_losses;
 mod late_query_shapes;
 mod late_redirects;
+mod late_values;
 mod migrated_deletes;
 mod migrated_reinserts;
 mod migration_shapes;

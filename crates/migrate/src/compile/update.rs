@@ -157,12 +157,14 @@ impl Compiler {
             producer.cells[index] = cell;
             if let Some(new_type) = edit.new_type {
                 let column = &mut self.schema.get_table_mut(id)?.columns[index];
-                if self.rules.is_new
-                    && edit.select.is_none()
+                if edit.select.is_none()
                     && column.column_type == ColumnType::Text
                     && matches!(new_type, ColumnType::Integer | ColumnType::Real)
                 {
-                    producer.validation = Validation::RejectLostDigits;
+                    producer.validation = match self.rules.is_new {
+                        true => Validation::RejectLostDigits,
+                        false => Validation::AcceptLostDigits,
+                    };
                 }
                 (column.column_type, column.absent_value) = (new_type, Value::Null);
             }

@@ -37,19 +37,28 @@ impl CauseFinder<'_> {
         Ok(self.copy_rows(after, before, list_rows)?.unwrap_or_else(|| before.clone()))
     }
 
-    /// Returns the writes that have rows of `affected` as their consequences.
+    /// Returns `after` without any of `writes`, or `before` if a migration fails on those rows.
+    pub fn revert_writes(self, writes: &LateWrites) -> Result<Branch> {
+        let ConsequenceCheck { before, after, .. } = self.0;
+        let reverted = self.copy_rows(after, before, || writes.list_changed_rows())?;
+        Ok(reverted.unwrap_or_else(|| before.clone()))
+    }
+
+    /// Returns the writes that have rows of `affected` as their consequences. `select_affected` returns
+    /// those that the step from one state to another affects.
     pub fn find_causes(
         self,
         baseline: Branch,
         writes: &LateWrites,
         affected: &BTreeSet<VersionedRow>,
+        select_affected: impl Fn(&Branch, &Branch) -> Result<BTreeSet<VersionedRow>>,
     ) -> Result<Causes> {
         let rows: BTreeSet<_> = writes.list_changed_rows().try_collect()?;
         let rows = Vec::from_iter(rows);
         let Findings { causes, rejected } = test_groups(baseline, rows.clone(), |state, group| {
             let next = self.copy_rows(state, self.0.after, || group.iter().cloned().map(Ok))?;
             let Some(next) = next else { return Ok(TrialOutcome::Rejected) };
-            let found = self.select_affected(state, &next, affected)?;
+            let found = select_affected(state, &next)?;
             Ok(if found.is_empty() {
                 TrialOutcome::Kept(next)
             } else {
@@ -67,7 +76,7 @@ impl CauseFinder<'_> {
     }
 
     /// Returns those of `rows` that are affected by the step from `before` to `after`.
-    fn select_affected(
+    pub fn select_affected(
         self,
         before: &Branch,
         after: &Branch,

@@ -8,7 +8,9 @@
 mod acceptances;
 mod bystanders;
 mod causes;
+mod changed_values;
 mod lost_cells;
+mod overwritten_cells;
 mod redirects;
 mod successors;
 mod untraced_copies;
@@ -23,6 +25,7 @@ use itertools::Itertools;
 use self::acceptances::Acceptances;
 use self::bystanders::Bystanders;
 use self::causes::CauseFinder;
+use self::changed_values::ChangedValues;
 use self::lost_cells::LostCells;
 pub(super) use self::redirects::{RedirectFinder, RedirectedRows, is_same_key, limit_redirects};
 use self::successors::SuccessorTracer;
@@ -105,13 +108,20 @@ impl<'a> ConsequenceCheck<'a> {
             })
         })?;
         let found = match baseline.filter(|_| finds_causes && !affected.is_empty()) {
-            Some(baseline) => finder.find_causes(baseline, &writes, &affected)?,
+            Some(baseline) => {
+                let select =
+                    |from: &Branch, to: &Branch| finder.select_affected(from, to, &affected);
+                finder.find_causes(baseline, &writes, &affected, select)?
+            }
             None => affected.into_iter().map(|row| (row.clone(), [row].into())).collect(),
         };
         for (cause, rows) in found {
             causes.entry(cause).or_default().extend(rows);
         }
 
+        if causes.is_empty() {
+            return ChangedValues(self).find_conflicts(&writes, &acceptances, finds_causes, limit);
+        }
         let oldest = causes.keys().next().map(|(version, _)| *version);
         let causes = causes.into_iter().take_while(|((version, _), _)| Some(*version) == oldest);
         causes.map(|(cause, rows)| self.create_conflict(cause, rows)).collect()

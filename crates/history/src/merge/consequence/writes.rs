@@ -72,6 +72,17 @@ impl<'a> LateWrites<'a> {
 
     /// Returns whether `row` is one of the changed rows, or a copy of one.
     pub fn is_written(&self, row: &VersionedRow) -> Result<bool> {
+        Ok(self.find_written_source(row)?.is_some())
+    }
+
+    /// Returns the oldest version that has a write.
+    pub fn get_oldest_version(&self) -> Option<SchemaVersion> {
+        let listed = self.listed_rows.first().map(|row| row.0);
+        self.bulk_writes.iter().map(|write| write.0).chain(listed).min()
+    }
+
+    /// Returns the newest changed row that `row` is, or is a copy of.
+    pub fn find_written_source(&self, row: &VersionedRow) -> Result<Option<VersionedRow>> {
         let ConsequenceCheck { history, after, .. } = self.check;
         let (version, id) = row;
         let mut is_named = self.listed_rows.contains(row);
@@ -81,16 +92,18 @@ impl<'a> LateWrites<'a> {
             is_named |= write.before.get(nodes, &id.key)? != write.after.get(nodes, &id.key)?;
         }
         if is_named && self.is_changed(row)? {
-            return Ok(true);
+            return Ok(Some(row.clone()));
         }
         if *version > after.get_oldest_held_version() {
             for source in self.check.create_tracer(after).list_sources(row)? {
-                if self.is_written(&(SchemaVersion(version.0 - 1), source.row))? {
-                    return Ok(true);
+                let found =
+                    self.find_written_source(&(SchemaVersion(version.0 - 1), source.row))?;
+                if found.is_some() {
+                    return Ok(found);
                 }
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Returns whether the merge updates `row` only in columns that a migration drops unread.

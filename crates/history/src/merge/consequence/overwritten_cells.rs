@@ -1,0 +1,122 @@
+//! Finds the cells that a migration leaves unchanged in one state, and overwrites in another.
+
+use std::ops::ControlFlow;
+
+use anabranch_table::{Column, Key, MergeRule, RowId, SchemaVersion, TableSchema, Value};
+
+use super::{ConsequenceCheck, VersionedRow};
+use crate::changeset::read_row;
+use crate::history::get_table;
+use crate::{Branch, Result};
+
+/// Receives a row of the version before the migration, and the name of its overwritten column.
+pub(super) type CellVisitor<'a> = &'a mut dyn FnMut(VersionedRow, &str) -> Result<ControlFlow<()>>;
+
+/// Compares the bases of `before` and `after`.
+#[derive(Clone, Copy)]
+pub(super) struct OverwrittenCells<'a> {
+    pub check: ConsequenceCheck<'a>,
+    /// The oldest version of the late writes. A later migration has added the columns that it lacks.
+    pub oldest_version: SchemaVersion,
+}
+
+impl OverwrittenCells<'_> {
+    /// Visits each row with such a cell, at a cost that follows the difference of the bases.
+    pub fn visit_rows(self, visit: CellVisitor) -> Result<()> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let plan = history.get_plan(after, version)?;
+        let data_flow = plan.get_data_flow();
+        for (&id, old_rows) in &before.get_state(version)?.base {
+            let rows = after.get_state(version)?.get_base_tree(id);
+            let mut inputs = plan.previous_schema().tables.values();
+            let input = inputs.find(|input| data_flow.find_successor_table(input.id) == Some(id));
+            let Some(input) = input.filter(|_| !plan.keeps_cells(id)) else { continue };
+            let output = get_table(plan.schema(), id)?;
+            for difference in old_rows.diff(history.get_nodes(), &rows) {
+                let difference = difference?;
+                if difference.before.is_none() || difference.after.is_none() {
+                    continue;
+                }
+                let row = RowId { table: id, key: Key(difference.key) };
+                if let Some(source) = self.find_source(input, &row)?
+                    && let Some(column) =
+                        self.find_overwritten_column(input, &source, output, &row)?
+                    && visit((SchemaVersion(version.0 - 1), source), column)?.is_break()
+                {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the row of `input` that the base row `row` continues in both states. Without lineage,
+    /// as after a rebuild through a window function, that is the row with its key.
+    fn find_source(self, input: &TableSchema, row: &RowId) -> Result<Option<RowId>> {
+        let ConsequenceCheck { before, after, version, .. } = self.check;
+        let list_sources = |branch| -> Result<Vec<RowId>> {
+            let sources = self.check.create_tracer(branch).list_sources(&(version, row.clone()))?;
+            Ok(sources.into_iter().map(|source| source.row).collect())
+        };
+        let sources = list_sources(before)?;
+        if sources != list_sources(after)? {
+            return Ok(None);
+        }
+        Ok(match &sources[..] {
+            [] => Some(RowId { table: input.id, key: row.key.clone() }),
+            [source] if source.table == input.id => Some(source.clone()),
+            _ => None,
+        })
+    }
+
+    /// Returns the name in `input` of a cell that `source` has in both states, and `row` only in `before`.
+    fn find_overwritten_column<'t>(
+        self,
+        input: &'t TableSchema,
+        source: &RowId,
+        output: &TableSchema,
+        row: &RowId,
+    ) -> Result<Option<&'t str>> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let read_cells = |branch: &Branch| -> Result<_> {
+            let rows = branch.get_state(SchemaVersion(version.0 - 1))?.get_head_tree(input.id);
+            let cells = read_row(history.get_nodes(), input, &rows, &source.key)?;
+            Ok(cells.zip(history.get_base_row(branch, version, row)?))
+        };
+        let Some(((old_input, old_output), (new_input, new_output))) =
+            read_cells(before)?.zip(read_cells(after)?)
+        else {
+            return Ok(None);
+        };
+        for (index, column) in output.columns.iter().enumerate() {
+            let by_id = input.get_column_index(column.id).filter(|_| input.id == output.id);
+            let by_name = || {
+                let index = input.find_visible_column_index(&column.name)?;
+                let is_renamed =
+                    input.id == output.id && output.get_column(input.columns[index].id).is_some();
+                (!is_renamed).then_some(index)
+            };
+            let Some(input_index) = by_id.or_else(by_name) else { continue };
+            let (input_column, value) = (&input.columns[input_index], &old_input[input_index]);
+            if old_output[index] != new_output[index]
+                && *value == new_input[input_index]
+                && column.merge_rule != Some(MergeRule::Sum)
+                && column.column_type.coerce(value.clone()).is_ok_and(|it| it == old_output[index])
+                && !self.is_unset(input, input_column, value)?
+            {
+                return Ok(Some(&input_column.name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether `value` is NULL, or the default of a column that a migration after the late writes
+    /// has added. Replacing it loses nothing.
+    fn is_unset(self, table: &TableSchema, column: &Column, value: &Value) -> Result<bool> {
+        if value.is_null() || *value != column.absent_value {
+            return Ok(value.is_null());
+        }
+        let schema = self.check.history.get_schema(self.check.after, self.oldest_version)?;
+        Ok(schema.get_table(table.id).is_none_or(|table| table.get_column(column.id).is_none()))
+    }
+}

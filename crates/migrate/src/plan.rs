@@ -361,6 +361,7 @@ impl Plan {
         previous: Option<&RunState>,
         input: &Snapshot,
     ) -> Result<MigrationRun> {
+        anabranch_sql::require_pinned_sqlite()?;
         let (synced_input, input_root) = self.compact_input(context, input)?;
         let mut tables = synced_input.clone();
         let mut previous_tables =

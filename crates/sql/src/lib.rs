@@ -51,6 +51,6 @@ pub use read_log::{ReadColumns, ReadLog, RowOrigin};
 pub use read_set::{ReadSet, Scan, TableReads};
 pub use recent_deletes::RecentDeletes;
 pub use result::{Description, Outcome, ResultColumn, ResultSet, RowSink};
-pub use sqlite::DETERMINISTIC_FUNCTIONS;
+pub use sqlite::{DETERMINISTIC_FUNCTIONS, require_pinned_sqlite};
 pub use statement::{Statement, StatementKind, parse_statements};
 pub use transaction::{Transaction, UnchangedRows, UncommittedChanges};

@@ -9,6 +9,7 @@ mod functions;
 mod json_value;
 mod postgresql;
 mod row_table;
+mod source;
 mod startup;
 mod types;
 
@@ -16,4 +17,5 @@ pub(crate) use connection::{Connection, ConnectionOptions, Query};
 pub(crate) use context::{Context, Mode, Scope};
 pub use functions::DETERMINISTIC_FUNCTIONS;
 pub(crate) use functions::ROW_COUNT_FUNCTION;
+pub use source::require_pinned_sqlite;
 pub(crate) use types::{SqliteValue, declare_column};

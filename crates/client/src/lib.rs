@@ -45,7 +45,7 @@ mod upgrade;
 
 pub use anabranch_base::ErrorCode;
 pub use anabranch_history::{CommitId, ConflictKind};
-pub use anabranch_migrate::{MigrationFile, read_migration_directory};
+pub use anabranch_migrate::{MigrationFile, UndeclaredReference, read_migration_directory};
 pub use anabranch_mirror::{Progress, ProgressCallback, Warning, WarningCallback};
 pub use anabranch_protocol::Credentials;
 pub use anabranch_sql::{Outcome, ResultColumn, ResultSet, RowSink, SqlError, Statement};

@@ -12,7 +12,7 @@
 //! | `compile`, `step` | From statements to steps |
 //! | `execute` | One step, in bulk or by propagation |
 //! | `plan`, `run`, `lineage` | Whole migrations, their results and the origins of their rows |
-//! | `data_flow`, `identity`, `lost_digits`, `passage`, `retained_cells` | What a migration can do with a table, and what a run did with a row |
+//! | `data_flow`, `identity`, `lost_digits`, `passage`, `retained_cells`, `undeclared_references` | What a migration can do with a table, and what a run did with a row |
 
 mod analysis;
 mod compile;
@@ -30,6 +30,7 @@ mod retained_cells;
 mod rules;
 mod run;
 mod step;
+mod undeclared_references;
 mod undo_sections;
 
 pub use data_flow::{DataFlow, PositionalKey};
@@ -43,3 +44,4 @@ pub use passage::Passage;
 pub use plan::{DroppedRow, LocalOutput, Plan, StepDescription, SyncedInput};
 pub use retained_cells::RetainedCells;
 pub use run::MigrationRun;
+pub use undeclared_references::UndeclaredReference;

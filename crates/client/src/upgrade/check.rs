@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
-use anabranch_migrate::{MigrationFile, Plan, StepDescription, SyncedInput};
+use anabranch_migrate::{MigrationFile, Plan, StepDescription, SyncedInput, UndeclaredReference};
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot};
 use serde::Serialize;
 
@@ -38,6 +38,8 @@ pub struct CheckedMigration {
     pub dropped_row_count: u64,
     /// Descriptions of the first of them.
     pub dropped_rows: Vec<String>,
+    /// The columns without a foreign key that hold keys which a `REKEY` replaces, if it was run.
+    pub undeclared_references: Vec<UndeclaredReference>,
 }
 
 /// The row counts of one table on both sides of a migration. An absent table has no rows.
@@ -122,6 +124,7 @@ pub(crate) fn check_migrations(
             row_count_changes: Vec::new(),
             dropped_row_count: 0,
             dropped_rows: Vec::new(),
+            undeclared_references: Vec::new(),
         };
         if should_run {
             let (start, old_bytes) = (Instant::now(), store.get_usage()?.total_bytes);
@@ -136,6 +139,8 @@ pub(crate) fn check_migrations(
             let dropped =
                 plan.list_dropped_rows(history.get_nodes(), &run, None, MAX_DROPPED_ROW_COUNT)?;
             migration.dropped_rows = dropped.into_iter().map(|row| row.message).collect();
+            migration.undeclared_references =
+                plan.find_undeclared_references(history.get_nodes(), &run)?;
             let output = run.get_output(plan);
             migration.row_count_changes = list_row_count_changes(&rows, &output);
             rows = output;

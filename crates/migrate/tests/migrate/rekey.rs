@@ -145,3 +145,36 @@ fn data_set_real_events_keep_or_lose_their_identical_copies() {
         (19, 41)
     );
 }
+
+#[test]
+fn columns_that_keep_replaced_keys_are_named() {
+    let database = Database::new(
+        "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, parent TEXT);
+         CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
+         CREATE TABLE events (
+           id INTEGER PRIMARY KEY, issue TEXT, declared TEXT REFERENCES issues, actor INTEGER, size INTEGER)",
+        "INSERT INTO issues VALUES ('a-1', 'one', NULL), ('a-2', 'two', 'a-1');
+         INSERT INTO users VALUES (1, 'ann'), (2, 'bob');
+         INSERT INTO events VALUES (1, 'a-1', 'a-1', 1, 1), (2, 'gone', 'a-2', 2, 40), (3, NULL, NULL, 2, 50)",
+    );
+    for (migration, expected) in [
+        ("ALTER TABLE issues REKEY id FROM (title)", "issues.parent 1/1, events.issue 1/2"),
+        ("ALTER TABLE users REKEY id", "events.actor 3/3"),
+        (
+            "ALTER TABLE events ADD FOREIGN KEY (actor) REFERENCES users; ALTER TABLE users REKEY id",
+            "",
+        ),
+        ("ALTER TABLE users REKEY id; ALTER TABLE events DROP actor", ""),
+        ("ALTER TABLE users REKEY new_id FROM (name)", ""),
+    ] {
+        let plan = database.compile(migration).unwrap();
+        let run = plan
+            .run(&anabranch_tree::BulkContext::new(&database.nodes), &database.snapshot)
+            .unwrap();
+        let references = plan.find_undeclared_references(&database.nodes, &run).unwrap();
+        let names = references.iter().map(|it| {
+            format!("{}.{} {}/{}", it.table, it.column, it.matching_count, it.sampled_count)
+        });
+        assert_eq!(Vec::from_iter(names).join(", "), expected, "{migration}");
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anabranch_client::{CheckedMigration, RowCountChange};
+use anabranch_client::{CheckedMigration, RowCountChange, UndeclaredReference};
 use itertools::Itertools;
 use serde_json::json;
 
@@ -62,6 +62,21 @@ fn print_migration(migration: &CheckedMigration, output: &mut Output) -> Result<
         output
             .print_line(format_args!("  The row count of {table} goes from {before} to {after}"))?;
     }
+    for reference in &migration.undeclared_references {
+        let UndeclaredReference {
+            table,
+            column,
+            parent_table,
+            parent_column,
+            sampled_count,
+            matching_count,
+        } = reference;
+        let warning = format!(
+            "  {table}.{column} has no foreign key, so it keeps the old keys of {parent_table}.{parent_column}: \
+             {matching_count} of {sampled_count} sampled values match. If it refers to them, add the foreign key before the REKEY"
+        );
+        output.print_spans(&[(YELLOW, &warning)])?;
+    }
     print_dropped_rows(migration.dropped_row_count, &migration.dropped_rows, output)
 }
 
@@ -84,5 +99,6 @@ fn convert_migration(migration: &CheckedMigration) -> serde_json::Value {
         "row_count_changes": migration.row_count_changes,
         "dropped_row_count": migration.dropped_row_count,
         "dropped_rows": migration.dropped_rows,
+        "undeclared_references": migration.undeclared_references,
     })
 }

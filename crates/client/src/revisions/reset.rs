@@ -4,10 +4,11 @@ use std::collections::{BTreeSet, HashSet};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Commit, CommitContent, CommitKind, LogTimeline, MergeOutcome, MergeRequest, Parent,
-    SeparationOptions,
+    BULK_ROW_COUNT, Commit, CommitContent, CommitKind, LogTimeline, MergeOutcome, MergeRequest,
+    Parent, RowDelta, RowWrite, SeparationOptions, TableWrites, WriteKind,
 };
 use anabranch_mirror::{MissingHistory, find_upgrades};
+use anabranch_table::TableId;
 use itertools::Itertools;
 
 use super::rewrite::merge_separated;
@@ -48,11 +49,14 @@ pub(crate) fn reset_branch(
     }
     update.state.stopped_merge = None;
     if mode == ResetMode::Hard {
-        // The reset to `HEAD` reads no chunk, so that it can discard damaged changes.
         let changesets =
             update.get_working_set().get_stashed_commits().iter().flat_map(|it| &it.changesets);
         let mut tables = BTreeSet::from_iter(changesets.flat_map(|it| &it.tables).map(|it| it.0));
-        tables.extend(update.get_working_set().tables.keys());
+        // The reset to `HEAD` must also discard damaged changes, whose tables then count as unknown.
+        let updated_tables = list_only_updated_tables(storage, &update).unwrap_or_default();
+        tables.extend(
+            update.get_working_set().tables.keys().filter(|it| !updated_tables.contains(it)),
+        );
         if !is_head {
             tables.extend(
                 update
@@ -315,4 +319,31 @@ fn keep_changes(
     update.edit_working_set().replaced_commits.extend(&old.get_working_set().replaced_commits);
     stash_earlier_deletes(&factory, update, &rows)?;
     update.set_snapshot(&rows, &old.get_working_set().reads)
+}
+
+/// Returns the tables in which each uncommitted write updates a row that keeps its key.
+fn list_only_updated_tables(
+    storage: &CloneStorage,
+    workspace: &Workspace,
+) -> Result<BTreeSet<TableId>> {
+    let (head, nodes) = (workspace.get_head(), workspace.stores.get_nodes());
+    let (committed, edited) = (
+        workspace.get_history().get_head(workspace.get_clean_branch())?,
+        workspace.get_snapshot()?,
+    );
+    // Recording a large change would make the reset as slow as its commit.
+    for table in edited.schema.tables.values().filter(|table| !table.is_local) {
+        if committed.diff_table(nodes, table, &edited).nth(BULK_ROW_COUNT).is_some() {
+            return Ok(BTreeSet::new());
+        }
+    }
+    let factory = CommitFactory::new(storage.get_options());
+    let commit = workspace.record_commit(factory.describe_commit(head, CommitKind::Stashed, ""))?;
+    let is_update = |write: &RowWrite| {
+        write.kind == WriteKind::Edit && matches!(write.delta, RowDelta::Update(_))
+    };
+    let tables = commit.iter().flat_map(|it| &it.changesets).flat_map(|it| &it.tables);
+    let tables = tables
+        .filter(|(_, it)| matches!(it, TableWrites::Rows(writes) if writes.iter().all(is_update)));
+    Ok(tables.map(|(table, _)| *table).collect())
 }

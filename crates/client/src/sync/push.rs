@@ -4,7 +4,7 @@
 //! every earlier attempt. Pushing it again is always safe, because the remote skips known commits.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Conflict, ConflictKind, EntryReference};
+use anabranch_history::{Branch, CommitKind, Conflict, ConflictKind, EntryReference, LogTimeline};
 use anabranch_mirror::VersionRange;
 use anabranch_protocol::{DEFAULT_BRANCH, PushStatus};
 use anabranch_table::SchemaVersion;
@@ -17,6 +17,7 @@ use super::remote_upgrade::{UpgradeMode, upgrade_remote};
 use super::round_trip::{FetchedMirror, PullTarget, ReceivedReply};
 use super::upstream::Attachment;
 use crate::remote::{create_version_error, require_same_version};
+use crate::storage::Workspace;
 
 /// The settings of a push.
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,8 +60,10 @@ pub(super) fn push_commits(
         && state.remotes.len() == 1
         && !options.recovers_lost_commits;
     let is_remote_empty = select_upstream(exchange, attachment)?;
-    exchange.is_first_push |=
-        is_new_database && is_remote_empty && exchange.remote.get_name() == DEFAULT_BRANCH;
+    exchange.is_first_push |= is_new_database
+        && is_remote_empty
+        && (exchange.remote.get_name() == DEFAULT_BRANCH
+            || is_older_than_first_push(&exchange.update)?);
     settle_outdated_claim(exchange)?;
     match options.upgrade {
         // The first push creates the database, with all of its versions.
@@ -165,4 +168,25 @@ fn verify_local_upgrade(exchange: &mut Exchange) -> StepResult<()> {
         let _guard = stores.shared.begin_write()?;
         Ok(remote.open_mirrors(stores)?.fetch_mirror(range).map(drop)?)
     })
+}
+
+/// Returns whether the current branch, which has never pulled, has only such uncommitted changes from before
+/// its migrations as the default branch has too. The first push of that branch has accepted their loss.
+fn is_older_than_first_push(workspace: &Workspace) -> crate::Result<bool> {
+    let Some(state) = workspace.read_saved_branches()?.0.remove(DEFAULT_BRANCH) else {
+        return Ok(false);
+    };
+    let main: Branch = workspace.stores.get_nodes().get_object(&state.head)?;
+    for pending in workspace.list_unacknowledged_commits()? {
+        let (commit, timeline) = (pending.commit, LogTimeline::default());
+        if commit.kind == CommitKind::Stashed
+            && !workspace
+                .get_history()
+                .contains_commit(&main, &timeline, &commit.to_parent())
+                .unwrap_or(false)
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

@@ -23,6 +23,7 @@ mod receipt;
 mod remote;
 mod run_cache;
 mod store;
+mod verdicts;
 mod warning;
 mod writer;
 
@@ -38,4 +39,5 @@ pub use range::{MissingHistory, VersionRange};
 pub use remote::RemoteLog;
 pub use run_cache::{CachedRun, RunCache, find_upgrades};
 pub use store::{MirrorStore, get_scratch_directory};
+pub use verdicts::{Verdicts, read_verdicts};
 pub use warning::{Warning, WarningCallback};

@@ -46,6 +46,9 @@ impl RemoteLog {
         if let Some(file) = file.or_else(|| ReceiptFile::open(&store.chunks, reply.database_id)) {
             file.replace_receipt(&reply.receipt);
         }
+        if self.branch_name == anabranch_protocol::DEFAULT_BRANCH {
+            crate::verdicts::write_verdicts(store, reply);
+        }
         Ok(response)
     }
 

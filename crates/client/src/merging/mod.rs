@@ -261,6 +261,14 @@ pub(crate) fn merge_revision(
     {
         require_related_database(&update, connections, upstream)?;
     }
+    if let Some(report) = crate::upgrade::merge_renumbered_work(
+        &mut update,
+        revision,
+        &checkout.branch,
+        &checkout.state,
+    )? {
+        return finish_merge(update, &work_versions).map(|()| report);
+    }
     checkout.store(&mut update)?;
     let state = Box::new(checkout.state.clone());
     let source = MergeSource::Branch { name: revision.to_owned(), state };

@@ -32,11 +32,11 @@ pub(super) fn migrate_local_tables(
     let mut base = None;
     if plan.has_local_steps_on_synced_rows()
         && let Some(input) = find_earlier_input(workspace, plan)
-        && let Some(common_run) = compute_common_run(workspace, plan, run)?
     {
-        base = match migrate_with(run, &input) {
-            Err(Error::Migrate(MigrateError::RowsRejected { .. })) => None,
-            own => {
+        base = match (migrate_with(run, &input), compute_common_run(workspace, plan, run)?) {
+            (Err(Error::Migrate(MigrateError::RowsRejected { .. })), _) => None,
+            (own, None) => keep_edited_rows(workspace, plan, own?).map(|()| None)?,
+            (own, Some(common_run)) => {
                 let own = own?;
                 let common = match migrate_with(&common_run, &input) {
                     Err(Error::Migrate(MigrateError::RowsRejected { .. })) => own.clone(),
@@ -61,6 +61,37 @@ fn find_earlier_input(workspace: &Workspace, plan: &Plan) -> Option<LocalTables>
         None => (is_recorded || workspace.get_working_set().local_tables.contains_key(&new))
             .then(LocalTables::new),
     }
+}
+
+/// Prepares the replacement of an aborted attempt's result by `own`, which `plan` derives from the same
+/// local tables. Where that would conflict with a later edit, the base takes the new row, so the edit stays.
+fn keep_edited_rows(workspace: &mut Workspace, plan: &Plan, own: LocalTables) -> Result<()> {
+    let (schema, working_set) = (plan.schema(), workspace.get_working_set());
+    let schemas = [plan.previous_schema().chain_hash, schema.chain_hash];
+    let Some(earlier) = working_set.local_bases.get(&schemas) else { return Ok(()) };
+    let existing = working_set.local_tables.get(&schema.chain_hash).cloned().unwrap_or_default();
+    let [earlier, own, existing] =
+        [earlier.clone(), own, existing].map(|tables| Snapshot { schema: schema.clone(), tables });
+    let (nodes, mut base) = (workspace.stores.get_nodes(), earlier.clone());
+    for table in schema.tables.values().filter(|table| table.is_local) {
+        for batch in &earlier.diff_table(nodes, table, &own).chunks(BULK_ROW_COUNT) {
+            let mut changes = Vec::new();
+            for change in batch {
+                let change = change?;
+                let (before, current) =
+                    (change.before.as_ref(), existing.get_row(nodes, table.id, &change.key)?);
+                let sides = [change.after.as_ref(), current.as_ref()];
+                if merge_rows(table, before, sides).is_none()
+                    || has_indistinct_writes(table, before, sides)
+                {
+                    changes.push(change);
+                }
+            }
+            base.apply_changes(nodes, &[(table.id, changes)])?;
+        }
+    }
+    workspace.edit_working_set().local_bases.insert(schemas, base.tables);
+    Ok(())
 }
 
 /// Returns `common`, the tables that `plan` derives from the common ancestor, with the rows of `own`

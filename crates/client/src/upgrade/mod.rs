@@ -13,6 +13,7 @@ mod common_ancestor;
 mod local_tables;
 mod older_local_tables;
 mod reassigned_keys;
+mod renumbered;
 mod replay;
 mod switch;
 
@@ -21,7 +22,7 @@ use std::time::Duration;
 use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
 use anabranch_migrate::{MigrationFile, compute_chain_hash};
-use anabranch_mirror::{RunCache, VersionRange};
+use anabranch_mirror::{RunCache, Verdicts, VersionRange, read_verdicts};
 use anabranch_protocol::{DEFAULT_BRANCH, Migrations};
 use anabranch_table::SchemaVersion;
 
@@ -32,6 +33,7 @@ pub(crate) use self::branch_local_tables::{keep_local_writes, prepare_local_tabl
 pub(crate) use self::check::check_migrations;
 pub use self::check::{CheckedMigration, RowCountChange};
 pub(crate) use self::local_tables::{BranchVersions, report_omissions};
+pub(crate) use self::renumbered::merge_renumbered_work;
 pub(crate) use self::switch::{apply_ddl, migrate_workspace};
 use crate::announcement::{announce_clone, announce_if_online, create_short_timeout_connections};
 use crate::connections::ConnectionCache;
@@ -266,7 +268,8 @@ fn require_reproducible(
 }
 
 /// Fails if a branch other than `main` is to compute one of `files`, although the remote's `main` has
-/// published it as irreproducible. A remote that does not answer is ignored, as migrating works offline.
+/// published it as irreproducible. If the remote does not answer, its last stored verdicts apply, and
+/// a version that it has published without one is refused.
 fn require_reproducible_on_main(
     storage: &CloneStorage,
     workspace: &Workspace,
@@ -275,22 +278,46 @@ fn require_reproducible_on_main(
     let Workspace { stores, state, .. } = workspace;
     let upstream = state.branch.upstream.as_ref().filter(|_| state.branch_name != DEFAULT_BRANCH);
     let Some(Upstream { remote, .. }) = upstream else { return Ok(()) };
-    let main = Upstream::new(remote, DEFAULT_BRANCH);
-    let fetch_migrations = || -> Result<_> {
-        let connections = create_short_timeout_connections(storage);
-        let main = connections.get_anonymous_branch(stores, state, main)?;
-        Ok(main.client.get_migrations(main.get_name(), workspace.get_version())?)
+    let fetch_verdicts = || -> Result<Verdicts> {
+        let main = Upstream::new(remote, DEFAULT_BRANCH);
+        let main =
+            create_short_timeout_connections(storage).get_anonymous_branch(stores, state, main)?;
+        let migrations = main.client.get_migrations(main.get_name(), workspace.get_version())?;
+        let is_reproducible = |it| !migrations.irreproducible_versions.contains(&SchemaVersion(it));
+        Ok((1..)
+            .zip(&migrations.chain)
+            .map(|(it, info)| (info.chain_hash, is_reproducible(it)))
+            .collect())
     };
-    let migrations = fetch_migrations().ok().filter(|it| !it.irreproducible_versions.is_empty());
-    let Some(migrations) = migrations else { return Ok(()) };
-    let mut chain_hash = workspace.get_head().get_chain_hash();
+    let (verdicts, published_version) = match fetch_verdicts() {
+        Ok(verdicts) => (verdicts, SchemaVersion(0)),
+        Err(_) => {
+            let database_id = state.remotes.get(remote).and_then(|config| config.database_id);
+            let verdicts = database_id.map(|id| read_verdicts(&stores.mirror_store, id));
+            let main = workspace.read_saved_branches()?.0.remove(DEFAULT_BRANCH);
+            let version = main.map(|it| it.published_version.max(it.progress.upstream_version));
+            (verdicts.unwrap_or_default(), version.unwrap_or_default())
+        }
+    };
+    let (source, mut chain_hash) =
+        (format!("{remote}/{DEFAULT_BRANCH}"), workspace.get_head().get_chain_hash());
     for file in files {
         chain_hash = compute_chain_hash(&chain_hash, file)?;
-        if migrations.irreproducible_versions.contains(&file.version)
-            && migrations.chain.iter().any(|info| info.chain_hash == chain_hash)
-        {
-            let source = format!("{remote}/{DEFAULT_BRANCH}");
+        if verdicts.contains(&(chain_hash, false)) {
             return Err(create_irreproducible_error(workspace, file.version, &source));
+        }
+        if file.version <= published_version && file.version.0 as usize > verdicts.len() {
+            return Err(Error::refuse_with_hint(
+                ErrorCode::Unavailable,
+                format!(
+                    "the remote has yet to confirm that this release reproduces migration {}, and \
+                     does not answer",
+                    file.version
+                ),
+                format!(
+                    "repeat the command when it answers, or continue on the branch {DEFAULT_BRANCH}"
+                ),
+            ));
         }
     }
     Ok(())

@@ -80,6 +80,10 @@ impl Scenario {
         if name == "all" || matches!(command, "apply" | "publish") && !argument.is_empty() {
             self.migrations.push(if name == "all" { UNRELATED_MIGRATION } else { argument }.into());
         }
+        if command == "withdraw" {
+            self.migrations.pop();
+            return Ok(String::new());
+        }
         let Some(clone) = self.clones.get(name) else {
             let fresh = self.remote.create_clone(name);
             let mut rows = String::new();

@@ -61,3 +61,79 @@ fn a_conflict_that_only_the_migration_hid_returns_with_the_next_sync() {
         remote SELECT id FROM t => 1, 2, 3, 4";
     run_scenario(SCHEMA, ROW, script);
 }
+
+/// Runs `script` after `a` has committed `writes` on a migration, and `b` has taken its number with `other`.
+fn run_renumbered(writes: &[&str], other: &str, script: &str) {
+    let own = "ALTER TABLE t ADD team TEXT; CREATE TABLE teams (name TEXT PRIMARY KEY)";
+    let commits = writes.iter().map(|write| format!("a commit {write}\n")).collect::<String>();
+    let script = format!(
+        "a apply {own}\n{commits}a abort\na withdraw\nb publish {other}\na migrate\na publish {own}
+         b migrate\n{}",
+        script.trim()
+    );
+    run_scenario(SCHEMA, ROW, &script);
+}
+
+const ADD_OWNER: &str =
+    "ALTER TABLE t ADD owner TEXT DEFAULT 'ann'; CREATE TABLE owners (id INTEGER)";
+const SET_TEAM: &str = "UPDATE t SET team = 'core' WHERE id = 1";
+
+#[test]
+fn work_on_a_renumbered_migration_is_merged_once() {
+    let writes = [
+        "INSERT INTO t (id, legacy) VALUES (2, 'fits')",
+        SET_TEAM,
+        "INSERT INTO teams VALUES ('core'); INSERT INTO t (id, team) VALUES (3, 'web')",
+    ];
+    let script = "a merge aborted-migration-2
+        a sync
+        remote SELECT id, legacy, owner, team FROM t => 1|old|ann|core, 2|fits|ann|NULL, 3|NULL|ann|web
+        a push DELETE FROM teams; DELETE FROM t WHERE id = 3; UPDATE t SET team = NULL
+        a merge aborted-migration-2
+        a SELECT count(*), count(team), (SELECT count(*) FROM teams) FROM t => 2|0|0";
+    run_renumbered(&writes, ADD_OWNER, script);
+}
+
+#[test]
+fn work_on_a_renumbered_migration_conflicts_with_a_concurrent_write() {
+    let script =
+        "a merge aborted-migration-2\nb push UPDATE t SET team = 'web'\na sync => conflict";
+    run_renumbered(&[SET_TEAM], ADD_OWNER, script);
+}
+
+#[test]
+fn work_on_a_renumbered_migration_is_refused_unless_its_copy_means_the_same() {
+    let reinsert = [
+        "DELETE FROM t; INSERT INTO teams VALUES ('x')",
+        "INSERT INTO t (id, team) VALUES (1, 'x')",
+    ];
+    for (writes, other, later_write) in [
+        (&[SET_TEAM][..], ADD_OWNER, "UPDATE t SET legacy = 'new'"),
+        (&[SET_TEAM], "UPDATE t SET peak = peak * 2", "SELECT 1"),
+        (
+            &[SET_TEAM],
+            "ALTER TABLE t RENAME legacy TO note; ALTER TABLE t ADD legacy TEXT DEFAULT 'old'",
+            "SELECT 1",
+        ),
+        (&["UPDATE t SET team = 'core', id = 2"], ADD_OWNER, "SELECT 1"),
+        (&reinsert, ADD_OWNER, "SELECT 1"),
+    ] {
+        let script = format!(
+            "a edit {later_write}\na commit\na merge aborted-migration-2 => version
+             a SELECT id, team FROM t => 1|NULL"
+        );
+        run_renumbered(writes, other, &script);
+    }
+}
+
+#[test]
+fn repeated_migration_keeps_a_local_edit_and_replaces_the_other_rows() {
+    let script = "a commit INSERT INTO t (id, legacy) VALUES (2, 'old')
+        a apply CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY, body TEXT); INSERT INTO notes SELECT id, legacy FROM t
+        a edit UPDATE notes SET body = 'local' WHERE id = 1
+        a commit UPDATE t SET legacy = 'new'
+        a abort
+        a apply
+        a SELECT * FROM notes => 1|local, 2|new";
+    run_scenario(SCHEMA, ROW, script);
+}

@@ -1,0 +1,335 @@
+//! Merges the work that was kept from an aborted migration, after that migration has got another number.
+//!
+//! Commits name their chain of migrations, so these cannot be merged themselves. Their net change becomes
+//! one new commit instead. That is sound only for plain edits of rows which are still as their author
+//! saw them, so everything else is refused. Each written cell counts as read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_base::ErrorCode;
+use anabranch_history::{
+    Branch, Commit, CommitContent, CommitKind, History, LogTimeline, RowDelta, TableWrites,
+    WriteKind,
+};
+use anabranch_migrate::{MigrationFile, compute_chain_hash};
+use anabranch_sql::{ReadColumns, ReadLog};
+use anabranch_table::{
+    ChainHash, Column, Key, Row, RowChange, RowId, Schema, SchemaVersion, Snapshot, TableId,
+    TableSchema,
+};
+use anabranch_tree::Direction;
+use itertools::Itertools;
+
+use crate::commit_factory::CommitFactory;
+use crate::pending::list_pending_commits;
+use crate::sql::find_first_violation;
+use crate::storage::{BranchState, Update};
+use crate::{Error, MergeReport, Result};
+
+/// The branch `name`, whose last migration is the migration `version` of the current branch `head`.
+struct RenumberedBranch<'a> {
+    history: &'a History,
+    name: &'a str,
+    source: &'a Branch,
+    head: &'a Branch,
+    version: SchemaVersion,
+}
+
+/// Commits the work of `source`, the branch `name` with `state`, if its only difference in migrations is
+/// the number of its last one. Otherwise returns `None`.
+pub(crate) fn merge_renumbered_work(
+    update: &mut Update,
+    name: &str,
+    source: &Branch,
+    state: &BranchState,
+) -> Result<Option<MergeReport>> {
+    let (history, head) = (&update.get_history().clone(), &update.get_head().clone());
+    let Some(version) = find_new_number(history, source, state, head)? else { return Ok(None) };
+    let branch = RenumberedBranch { history, name, source, head, version };
+    let pending = list_pending_commits(history.get_nodes(), source, state, state.published.index)?;
+    let commits = pending.into_iter().map(|pending| pending.commit).collect_vec();
+    // The copy is recognized by a nonce that names all of the work.
+    let nonce = commits.iter().fold(0, |nonce, commit| nonce ^ commit.nonce);
+    if branch.has_copy(nonce)? {
+        return Ok(Some(MergeReport::default()));
+    }
+    if update.get_working_set().is_dirty() || update.state.stopped_merge.is_some() {
+        let message = format!(
+            "the work of {name} cannot be copied beside uncommitted changes or a stopped merge"
+        );
+        let hint = "run `anabranch commit` or `anabranch merge --abort`, and repeat the command";
+        return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
+    }
+    let (rows, mut reads) = (update.get_snapshot()?, ReadLog::default());
+    let mut edited = rows.clone();
+    let source_schema = history.get_schema(source, source.get_version())?;
+    for (table, keys) in branch.list_written_keys(&commits)? {
+        branch.copy_changes(source_schema.require_table(table)?, keys, &mut edited, &mut reads)?;
+    }
+    if let Some(violation) = find_first_violation(history.get_nodes(), &rows, &edited)? {
+        return Err(branch.create_error(violation));
+    }
+    update.set_snapshot(&edited, &reads)?;
+    let originals =
+        commits.iter().filter(|it| it.is_visible() && it.schema_version == source.get_version());
+    let subjects = originals.filter(|it| it.has_writes() && it.amendments.is_empty());
+    let subjects =
+        subjects.map(|it| format!("\n{:.100}", it.message.lines().next().unwrap_or_default()));
+    let message = format!("Merge {name}\n{}", subjects.take(100).join(""));
+    let factory = CommitFactory::new(update.storage.get_options());
+    let content = factory.describe_commit(head, CommitKind::Regular, &message);
+    let commit = update.commit(CommitContent { nonce, ..content })?;
+    Ok(Some(MergeReport {
+        merged_commit_count: commit.is_some().into(),
+        commit,
+        ..MergeReport::default()
+    }))
+}
+
+/// Returns the version at which `head` has the last migration of `source`, if that is unpublished and is
+/// the first in which they differ.
+fn find_new_number(
+    history: &History,
+    source: &Branch,
+    state: &BranchState,
+    head: &Branch,
+) -> Result<Option<SchemaVersion>> {
+    let last = source.get_version();
+    let get_hash = |branch: &Branch, version| {
+        branch.get_version_info(SchemaVersion(version)).unwrap_or_default().chain_hash
+    };
+    if last <= state.published_version
+        || get_hash(source, last.0) == get_hash(head, last.0)
+        || get_hash(source, last.0 - 1) != get_hash(head, last.0 - 1)
+    {
+        return Ok(None);
+    }
+    let hash_tokens = |branch, version| -> Result<ChainHash> {
+        let file = MigrationFile { version: last, ..history.get_migration(branch, version)? };
+        Ok(compute_chain_hash(&ChainHash::default(), &file)?)
+    };
+    let expected = hash_tokens(source, last)?;
+    for version in (last.0 + 1..=head.get_version().0).map(SchemaVersion) {
+        if hash_tokens(head, version)? == expected {
+            return Ok(Some(version));
+        }
+    }
+    Ok(None)
+}
+
+impl RenumberedBranch<'_> {
+    fn create_error(&self, cause: impl std::fmt::Display) -> Error {
+        let Self { name, version, .. } = self;
+        Error::refuse_with_hint(
+            ErrorCode::SchemaVersion,
+            format!(
+                "migration {} of {name} is migration {version} here, and its work cannot be copied: {cause}",
+                self.source.get_version()
+            ),
+            format!(
+                "print the rows with `anabranch log {name}` and `anabranch show COMMIT`, and write them again"
+            ),
+        )
+    }
+
+    /// Returns whether the current branch has a commit with `nonce` since the migration.
+    fn has_copy(&self, nonce: u64) -> Result<bool> {
+        let (nodes, info) = (self.history.get_nodes(), self.head.get_version_info(self.version));
+        let first_index = info.unwrap_or_default().entry_index;
+        if self.head.find_first_held_index(nodes)? > first_index + 1 {
+            return Err(
+                self.create_error("this clone lacks the log that tells whether it has been copied")
+            );
+        }
+        let indexes =
+            first_index.max(self.head.find_first_held_index(nodes)?)..=self.head.get_tip().index;
+        for entry in self.head.read_entries(nodes, indexes, Direction::Forward)? {
+            if entry?.commits.iter().any(|accepted| accepted.commit.nonce == nonce) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the keys that `commits` write at the last version. Fails unless the net change of those rows
+    /// shows what they did, and is all that the current branch lacks of them.
+    fn list_written_keys(&self, commits: &[Commit]) -> Result<BTreeMap<TableId, BTreeSet<Key>>> {
+        let (nodes, last) = (self.history.get_nodes(), self.source.get_version());
+        for commit in
+            commits.iter().filter(|it| it.list_affected_changesets().any(|it| it.version < last))
+        {
+            if !self.history.contains_commit(
+                self.head,
+                &LogTimeline::default(),
+                &commit.to_parent(),
+            )? {
+                return Err(self.create_error(format_args!(
+                    "commit {:.12} writes to an older version",
+                    commit.id()
+                )));
+            }
+        }
+        let mut keys = BTreeMap::<_, BTreeSet<_>>::new();
+        let rows = self.history.get_head(self.source)?;
+        for commit in commits {
+            for (table, writes) in
+                commit.changesets.iter().filter(|it| it.version == last).flat_map(|it| &it.tables)
+            {
+                let TableWrites::Rows(writes) = writes else {
+                    return Err(self
+                        .create_error(format_args!("commit {:.12} is a bulk write", commit.id())));
+                };
+                for write in writes {
+                    let is_reinserted = matches!(write.delta, RowDelta::Delete(_))
+                        && rows.get_rows_tree(*table).contains_key(nodes, &write.key)?;
+                    if write.kind != WriteKind::Edit || is_reinserted {
+                        return Err(self.create_error(format_args!(
+                            "commit {:.12} changes or reuses a key, or resolves a conflict",
+                            commit.id()
+                        )));
+                    }
+                    keys.entry(*table).or_default().insert(write.key.clone());
+                }
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Returns the table of `current` that corresponds to `table` of the source, and the index there of
+    /// each of its columns. Fails if another migration has changed what its rows mean.
+    fn map_table<'s>(
+        &self,
+        table: &TableSchema,
+        current: &'s Schema,
+    ) -> Result<(&'s TableSchema, Vec<usize>)> {
+        let create_error = || {
+            self.create_error(format_args!(
+                "another migration reads or changes the table {}",
+                table.name
+            ))
+        };
+        let renumbered = self.history.get_schema(self.head, self.version)?;
+        let named = renumbered.find_table(&table.name).ok_or_else(create_error)?;
+        let target = current.get_table(named.id).ok_or_else(create_error)?;
+        let common =
+            self.history.get_schema(self.source, SchemaVersion(self.source.get_version().0 - 1))?;
+        for version in (self.source.get_version().0..=current.version.0).map(SchemaVersion) {
+            let plan = self.history.get_plan(self.head, version)?;
+            let id = if version < self.version {
+                common.find_table(&table.name).map(|it| it.id)
+            } else {
+                Some(target.id)
+            };
+            let is_renamed =
+                |id| plan.schema().get_table(id).is_none_or(|it| it.name != table.name);
+            if version != self.version
+                && id.is_some_and(|id| {
+                    !plan.preserves_rows(id) || version < self.version && is_renamed(id)
+                })
+            {
+                return Err(create_error());
+            }
+        }
+        let find_index = |column: &Column| {
+            let same = &named.columns[named.find_column_index(&column.name)?];
+            // A column of the common version has one ID in both chains.
+            let is_common = named.id == table.id
+                && common.get_table(table.id).is_some_and(|it| it.get_column(column.id).is_some());
+            let is_same =
+                same.column_type == column.column_type && (!is_common || same.id == column.id);
+            target.get_column_index(same.id).filter(|_| is_same)
+        };
+        let indexes: Option<Vec<_>> = table.columns.iter().map(find_index).collect();
+        let indexes = indexes.ok_or_else(create_error)?;
+        let list_key_indexes = |table: &TableSchema| {
+            let sources = table.content_key.iter().flat_map(|key| &key.source_columns);
+            table
+                .primary_key
+                .iter()
+                .chain(sources)
+                .filter_map(|&id| table.get_column_index(id))
+                .collect_vec()
+        };
+        match list_key_indexes(table)
+            .into_iter()
+            .map(|index| indexes[index])
+            .eq(list_key_indexes(target))
+        {
+            true => Ok((target, indexes)),
+            false => Err(create_error()),
+        }
+    }
+
+    /// Applies to `edited` what the source's commits have changed in the rows `keys` of `table` since its migration.
+    fn copy_changes(
+        &self,
+        table: &TableSchema,
+        keys: BTreeSet<Key>,
+        edited: &mut Snapshot,
+        reads: &mut ReadLog,
+    ) -> Result<()> {
+        let (nodes, last) = (self.history.get_nodes(), self.source.get_version());
+        let (rows, mut changes) = (self.history.get_head(self.source)?, Vec::new());
+        for key in keys {
+            let row = RowId { table: table.id, key };
+            let before = self.history.get_base_row(self.source, last, &row)?;
+            let after = rows.get_row(nodes, table.id, &row.key)?;
+            changes.extend((before != after).then_some(RowChange { key: row.key, before, after }));
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let schema = edited.schema.clone();
+        let (target, indexes) = self.map_table(table, &schema)?;
+        let referenced = schema
+            .list_references_to(target.id)
+            .flat_map(|(_, key)| &key.parent_columns)
+            .collect_vec();
+        let mut copies = Vec::new();
+        for RowChange { key, before, after } in changes {
+            let create_error = |problem: &str| {
+                self.create_error(format_args!(
+                    "row {} of {} {problem}",
+                    table.format_key(&key),
+                    table.name
+                ))
+            };
+            let current = edited.get_row(nodes, target.id, &key)?;
+            if current
+                .as_ref()
+                .map(|row| indexes.iter().map(|&index| row[index].clone()).collect_vec())
+                != before
+            {
+                return Err(create_error("has changed since"));
+            }
+            let copy = after.map(|cells| {
+                let create_row =
+                    || -> Row { target.columns.iter().map(|it| it.absent_value.clone()).collect() };
+                let mut row = current.clone().unwrap_or_else(create_row);
+                indexes.iter().zip(cells).for_each(|(&index, cell)| row[index] = cell);
+                row
+            });
+            let is_written = |index: &usize| {
+                current.as_ref().map(|it| &it[*index]) != copy.as_ref().map(|it| &it[*index])
+            };
+            let written = (0..target.columns.len()).filter(is_written);
+            let written = written.map(|index| target.columns[index].id).collect_vec();
+            if current.is_some() && written.iter().any(|column| referenced.contains(&column)) {
+                return Err(create_error("loses a value that other rows can refer to"));
+            }
+            if let Some(Err(error)) = copy.as_ref().map(|row| target.validate_row(row)) {
+                return Err(create_error(&format!("is invalid here: {error}")));
+            }
+            let assignment =
+                written.into_iter().filter(|column| !target.primary_key.contains(column)).collect();
+            reads.record_read(
+                target.id,
+                &key,
+                &ReadColumns { assignment, ..ReadColumns::default() },
+            );
+            copies.push(RowChange { key, before: current, after: copy });
+        }
+        edited.apply_changes(nodes, &[(target.id, copies)])?;
+        Ok(())
+    }
+}

@@ -20,7 +20,7 @@ fn check_conflict(migration: &str, write: &str, query: &str, expected: [&str; 2]
                 b migrate
                 b sync => conflict
                 b conflicts => migration
-                b choose {side}
+                b resolve {side}
                 b sync
                 remote {query} => {expected}
                 remote SELECT count(*) FROM logins WHERE id = 9 => 1
@@ -153,7 +153,7 @@ fn conversion_without_a_new_loss_is_delivered() {
     );
     let script = format!(
         "a publish {convert}\nb commit {insert}\nc commit UPDATE accounts SET email = 'one' WHERE id = 1
-        b migrate\nb choose ours\nb sync\nc migrate\nc sync\nremote {query} => 1234"
+        b migrate\nb sync => conflict\nb resolve ours\nb sync\nc migrate\nc sync\nremote {query} => 1234"
     );
     run_scenario(SCHEMA, ROWS, &script);
 }

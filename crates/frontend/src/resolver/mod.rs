@@ -26,6 +26,7 @@ use context::Context;
 use environment::{Environment, Scope};
 use from_clause::FromClause;
 pub use occurrences::SchemaObject;
+pub(crate) use query::list_column_values;
 
 use crate::parser::{parse_expression, parse_statement};
 use crate::syntax::Statement;

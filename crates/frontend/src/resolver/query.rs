@@ -101,7 +101,7 @@ fn resolve_arm(
 }
 
 /// Returns the expression for the result column `index` in each arm and row of `query`.
-pub(super) fn list_column_values(query: &mut Query, index: usize) -> Vec<&mut Expression> {
+pub(crate) fn list_column_values(query: &mut Query, index: usize) -> Vec<&mut Expression> {
     let mut values = Vec::new();
     for arm in &mut query.arms {
         match arm {

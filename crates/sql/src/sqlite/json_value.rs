@@ -10,6 +10,9 @@ const MAX_DEPTH: usize = 1000;
 /// `jsonb` refuses a number with a greater exponent.
 const MAX_EXPONENT: i64 = 131_072;
 
+/// The first byte of the sort key of text that [`JsonValue::parse`] refuses.
+pub(super) const MALFORMED_TAG: u8 = u8::MAX;
+
 /// A document in which each key has its last value.
 pub(super) enum JsonValue {
     Null,
@@ -106,7 +109,7 @@ pub(super) fn compute_sort_key(text: &str) -> Vec<u8> {
         // In PostgreSQL an empty array at the top level precedes all scalars.
         Some(JsonValue::Array(elements)) if elements.is_empty() => key.push(0),
         Some(value) => value.append_sort_key(&mut key),
-        None => key.extend([u8::MAX].iter().chain(text.as_bytes())),
+        None => key.extend([MALFORMED_TAG].iter().chain(text.as_bytes())),
     }
     key
 }

@@ -5,12 +5,12 @@ use anabranch_frontend::{
     JSON_KEY_FUNCTION, JSON_MERGE_FUNCTION, JSON_NULLIF_FUNCTION, JSON_TEXT_FUNCTION, JSONB_CAST,
     POSIX_MATCH_FUNCTION, find_cast_difference,
 };
-use anabranch_table::Value;
+use anabranch_table::{ColumnType, Value};
 use regex::bytes::{Regex, RegexBuilder};
 use rusqlite::functions::Context as Call;
 
 use super::functions::FunctionRegistry;
-use super::json_value::{JsonValue, compute_sort_key};
+use super::json_value::{JsonValue, MALFORMED_TAG, compute_sort_key};
 use super::types::convert_value;
 use crate::SqlError;
 
@@ -22,7 +22,7 @@ const FUNCTIONS: [(&str, i32, Body); 8] = [
     (FORMAT_FUNCTION, 2, format_value),
     (FOLD_CASE_FUNCTION, 1, |_, value| Ok(fold_case(value))),
     (POSIX_MATCH_FUNCTION, 2, match_posix_pattern),
-    (JSON_KEY_FUNCTION, 1, |_, value| Ok(Value::Blob(compute_sort_key(&value.to_string())))),
+    (JSON_KEY_FUNCTION, 1, |_, value| compute_checked_key(&value).map(Value::Blob)),
     (JSON_NULLIF_FUNCTION, 2, nullify_equal_json),
     (JSON_TEXT_FUNCTION, 1, |_, value| unquote_json(value)),
     (JSON_MERGE_FUNCTION, 2, merge_json),
@@ -116,10 +116,23 @@ fn parse_json(value: &Value) -> Result<JsonValue, SqlError> {
         .ok_or_else(|| SqlError::Evaluation(format!("'{text:.40}' is not a valid jsonb value")))
 }
 
+/// Fails for a document that `jsonb` cannot hold, whose key would be that of its text.
+fn compute_checked_key(value: &Value) -> Result<Vec<u8>, SqlError> {
+    let text = value.to_string();
+    let key = compute_sort_key(&text);
+    if key[0] == MALFORMED_TAG && ColumnType::Json.parse_text(&text).is_ok() {
+        return Err(SqlError::Limit(format!(
+            "cannot compare '{text:.40}' as jsonb: it has too many levels, too large an exponent or half of a surrogate pair; \
+             compare CAST(x AS TEXT)"
+        )));
+    }
+    Ok(key)
+}
+
 fn nullify_equal_json(call: &Call<'_>, value: Value) -> Result<Value, SqlError> {
     let other = get_argument(call, 1)?;
-    let [key, other_key] = [&value, &other].map(|it| compute_sort_key(&it.to_string()));
-    Ok(if !other.is_null() && key == other_key { Value::Null } else { value })
+    let is_equal = compute_checked_key(&value)? == compute_checked_key(&other)?;
+    Ok(if is_equal && !other.is_null() { Value::Null } else { value })
 }
 
 fn unquote_json(value: Value) -> Result<Value, SqlError> {

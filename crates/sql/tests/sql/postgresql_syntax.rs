@@ -146,3 +146,19 @@ fn statement_reads_the_clock_once_wherever_now_comes_from() {
         assert_eq!(database.query_with(&sql, &[Value::from("now")]), "1", "{time}");
     }
 }
+
+#[test]
+fn document_beyond_the_limits_of_jsonb_is_never_compared_by_its_text() {
+    let mut database = create_documents();
+    for document in ["[".repeat(1002) + &"]".repeat(1002), "1e999999".into()] {
+        database.execute(&format!("UPDATE d SET m = '{document}' WHERE id = 1"));
+        for query in [
+            "SELECT id FROM d WHERE m = '{}'",
+            "SELECT DISTINCT m FROM d",
+            "SELECT m::jsonb FROM d UNION ALL SELECT NULL ORDER BY 1",
+        ] {
+            let error = database.try_execute(query, &[]).unwrap_err().to_string();
+            assert!(error.contains("as jsonb"), "{query}: {error}");
+        }
+    }
+}

@@ -6,6 +6,7 @@
 use anabranch_table::ColumnType;
 
 use super::{TextRole, apply_function};
+use crate::resolver::list_column_values;
 use crate::typing::parameters::can_yield_operand;
 use crate::typing::{Inference, ValueType};
 use crate::{
@@ -274,7 +275,10 @@ pub(crate) fn collate_json_values(
 ) -> Result<()> {
     if is_compared_as_json(inference, values.iter().map(|value| value.value_type).collect(), false)?
     {
-        values.into_iter().for_each(add_collation);
+        for value in values {
+            require_comparable(value);
+            add_collation(value);
+        }
     }
     Ok(())
 }
@@ -285,10 +289,19 @@ pub(crate) fn convert_json_position(inference: &Inference, query: &mut Query) ->
         if let ExpressionKind::Position(column) = query.order_by[index].expression.kind
             && is_compared_as_json(inference, query.get_column_type(column), true)?
         {
+            list_column_values(query, column).into_iter().for_each(require_comparable);
             add_collation(&mut query.order_by[index].expression);
         }
     }
     Ok(())
+}
+
+/// Makes `value` fail for a document that the collation, which cannot fail, would compare by its text.
+fn require_comparable(value: &mut Expression) {
+    if !matches!(value.kind, ExpressionKind::Collate(_)) {
+        let value_type = value.value_type;
+        apply_function(value, JSON_NULLIF_FUNCTION, [Expression::default()], value_type);
+    }
 }
 
 fn add_collation(value: &mut Expression) {

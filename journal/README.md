@@ -31,7 +31,6 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 - [`ours` cannot delete a row whose grandchild a resolution has restored](bug-open-ours-refused-for-restored-grandchild.md)
 - [Opposite resolutions in a clone and its copy lose both writes](bug-open-pull-of-copy-settles-inherited-commits.md)
 - [A recovery can misidentify a branch](bug-recovery-misidentifies-branch.md)
-- [A repeated migration conflicts with a local edit from before its abort](bug-open-repeated-migration-conflicts-with-local-edit.md)
 - [Open failures of the history simulation](bug-open-resolutions.md)
 - [The revert of an edit is lost after a concurrent separation](bug-open-revert-after-separation.md)
 - [A row that `resolve --sql` inserts against a delete lacks its children](bug-open-sql-insert-of-deleted-row-drops-children.md)
@@ -51,22 +50,16 @@ Each of these names a script that is still expected to fail.
 
 - [`migrate abort` delivered a row that no user had written](bug-abort-keeps-provisional-write.md)
 - [A branch accepted a revert that `main` could not merge](bug-branch-reverts-retired-commit.md)
-- [A computed bound of `24:00:00` precedes its day](bug-computed-end-of-day.md)
 - [A violation that a newer version has corrected is a conflict (open)](bug-corrected-violation.md)
 - [A download shortened the log of every clone of its store](bug-download-shortens-log.md)
-- [The first push conflicted with its author's own `DROP TABLE`](bug-first-push-conflicts-with-own-migration.md)
 - [Two appends became one if a separate query had computed their key](bug-key-from-query-fuses.md)
 - [A child passes to another row without a primary key after a retraction](bug-keyless-parent-is-replaced-after-retraction.md)
 - [`serve` loses commits after only `segments` was moved](bug-moved-segments-directory.md)
-- [A branch kept its own result of a migration after merging main](bug-offline-branch-keeps-other-migration-result.md)
 - [Opposite resolutions discarded the writes of both sides](bug-opposite-resolutions.md)
 - [`ours` could not delete a row whose children a migration had rekeyed](bug-provisional-delete-leaves-rekeyed-children.md)
 - [A newer write passed to another row of a ranked copy](bug-ranked-copy-passes-to-other-row.md)
 - [A recovery merged a branch with a deleted one of the same name](bug-recovery-merges-deleted-branch.md)
-- [Commits on a renumbered migration cannot be merged (open)](bug-renumbered-migration-strands-commits.md)
 - [`ours` gave a child to the row that replaced its parent at a retired version](bug-retired-cascade-gives-child-to-new-parent.md)
-- [`RETURNING` reads `'now'` in a common table again](bug-returning-reads-clock-again.md)
-- [The child of a concurrent transaction passed to a row that reused its parent's key](bug-uncommitted-reinsert.md)
 - [The upgrade from 0.1.0 waits for a voter that is down](bug-upgrade-from-first-release-needs-all-voters.md)
 - [A settlement or a migration blocked its clone while it waited for the remote (open for claims)](bug-waiting-for-remote-blocks-commits.md)
 
@@ -132,6 +125,7 @@ These are fixed, unless their file says otherwise.
 - [A commit of many tables blocked every sync](bug-commit-of-many-tables-blocks-sync.md)
 - [`COMMIT` succeeded for a transaction that was gone](bug-commit-without-effect.md)
 - [Commits and claims went to a remote that the user had not meant](bug-commits-reach-wrong-remote.md)
+- [A computed bound of `24:00:00` precedes its day](bug-computed-end-of-day.md)
 - [A child that a resolution did not have passed to the winning insert](bug-concurrent-child-of-replaced-insert.md)
 - [Two transactions stored one content under two ordinals](bug-concurrent-content-ordinals.md)
 - [A push that failed with a conflict had published its migration](bug-conflicted-upgrade-push.md)
@@ -174,6 +168,7 @@ These are fixed, unless their file says otherwise.
 - [A sync that failed did not report the conflicts that it had resolved](bug-failed-sync-hides-resolution.md)
 - [A voter that could not write kept a rebooted voter out](bug-failing-disk-blocks-rebooted-voter.md)
 - [A retirement overlooked a clone after a node was killed](bug-first-contact-is-lost.md)
+- [The first push conflicted with its author's own `DROP TABLE`](bug-first-push-conflicts-with-own-migration.md)
 - [Foreign key actions attached children to another parent](bug-foreign-key-actions-in-sql.md)
 - [An undone delete did not undo exactly its foreign key actions](bug-foreign-key-actions-of-undone-deletes.md)
 - [`COMMIT` on a forked reader stored its parent's writes](bug-fork-commits-writes-of-parent.md)
@@ -212,6 +207,7 @@ These are fixed, unless their file says otherwise.
 - [A child passes to another row of a table without a primary key](bug-keyless-parent-is-replaced.md)
 - [A migration's join had no limit on a node](bug-large-join-has-no-limit.md)
 - [A late commit evaluated a step once for each of its rows](bug-late-commit-evaluates-step-for-each-row.md)
+- [A late commit lost a value in a migration that kept its row](bug-late-commit-loses-value.md)
 - [A late commit gave a key to another row](bug-late-commit-redirects-key.md)
 - [A late commit renumbered a row that a migration inserts](bug-late-commit-renumbers-seeded-row.md)
 - [A recovery pushed late commits before their lost migration](bug-late-commits-precede-lost-migration.md)
@@ -246,6 +242,7 @@ These are fixed, unless their file says otherwise.
 - [A `migration` conflict retracted all of the losing side's writes to its row](bug-migration-conflict-retracts-row.md)
 - [A migration's DELETE ignored ON DELETE RESTRICT](bug-migration-ignores-restrict.md)
 - [A migration's insert took an edited row for its duplicate](bug-migration-insert-meets-edited-row.md)
+- [A migration ran the Down section of a goose file](bug-migration-runs-down-section.md)
 - [A pull took the rows of another database with the same ID](bug-mirror-of-other-database.md)
 - [A moved row gained the counter of the insert that it defeated](bug-moved-row-gains-counter.md)
 - [`serve` confirmed commits that it wrote to a deleted store](bug-moved-store-loses-commits.md)
@@ -253,6 +250,7 @@ These are fixed, unless their file says otherwise.
 - [A new clone skipped the local statements of migrations](bug-new-clone-skips-local-statements.md)
 - [A new leader accepted a push that broke the staged migration](bug-new-leader-skips-staged-check.md)
 - [One choice restores a parent but leaves its reference NULL](bug-null-before-return-of-parent.md)
+- [A branch kept its own result of a migration after merging main](bug-offline-branch-keeps-other-migration-result.md)
 - [Offline, `origin/main` lacked the clone's own acknowledged push](bug-offline-remote-revision-is-stale.md)
 - [A local table read as empty on a branch of an older version](bug-older-branch-lacks-local-rows.md)
 - [A commit did not tell which row a key update had moved](bug-origin-of-moved-row.md)
@@ -272,6 +270,7 @@ These are fixed, unless their file says otherwise.
 - [Contention broke psycopg's `executemany`](bug-pipeline-serialization.md)
 - [asyncpg's pools could not take a connection back](bug-pool-reset.md)
 - [A query with a row limit recorded no reads](bug-portal-reads.md)
+- [`jsonb`, `LIKE` and some casts silently differed from PostgreSQL](bug-postgresql-syntax-differs.md)
 - [A clone or a backup took over another clone's private store](bug-private-store-is-taken-over.md)
 - [A promoted replica did not know that a voter had changed hosts](bug-promoted-replica-misses-incarnation.md)
 - [`push` reported success for a refused commit after a claim in doubt](bug-push-hides-refusal-after-claim.md)
@@ -322,12 +321,14 @@ These are fixed, unless their file says otherwise.
 - [`remove-node` reported the removal of an address that was no member](bug-removal-of-unknown-node.md)
 - [`ours` dropped a new child after its parent was reloaded and renamed](bug-rename-after-reload-drops-child.md)
 - [`ours` dropped a new child after a rename beside thousands of replacements](bug-rename-beside-replacements-drops-child.md)
+- [Commits on a renumbered migration could not be merged](bug-renumbered-migration-strands-commits.md)
 - [A transaction reported a missing chunk after a `chmod` of its clone](bug-reopened-store-fails-transaction.md)
 - [One child of a reordered parent took quadratic time and memory on the node](bug-reordered-parent-exhausts-memory.md)
 - [A repair by root left a store that the clone's owner could not use](bug-repair-by-root-locks-out-owner.md)
 - [A repair could not read the clone's own commits](bug-repair-loses-own-work.md)
 - [A NULL that had won a conflict outlived its delete](bug-repeated-action.md)
 - [A rebooted voter that accepted no connections deposed every leader](bug-repeated-fence.md)
+- [A repeated migration conflicts with a local edit from before its abort](bug-repeated-migration-conflicts-with-local-edit.md)
 - [The check for repeated commits refused correct logs and missed two cases](bug-repetition-check-too-strict-and-too-lax.md)
 - [A replaced column hid that a different row had a parent's key](bug-replaced-column-hides-reinserted-parent.md)
 - [`reset` was refused until a sync had pushed the unwanted commit](bug-reset-after-accepted-claim.md)
@@ -350,6 +351,7 @@ These are fixed, unless their file says otherwise.
 - [A retirement ignored a late commit that a restore had lost](bug-retirement-ignores-lost-late-commit.md)
 - [A directly deleted child returned with its parent after a retirement](bug-retraction-of-repeated-cascade-restores-deleted-child.md)
 - [An error advised to repeat statements that had taken effect](bug-retry-after-partial-effect.md)
+- [`RETURNING` reads `'now'` in a common table again](bug-returning-reads-clock-again.md)
 - [`RETURNING` computed a random common table again](bug-returning-recomputes-common-table.md)
 - [A reused UNIQUE value redirected a concurrent child](bug-reused-unique-value-redirected-child.md)
 - [After `ours`, a child referred to the row that reused its UNIQUE value](bug-reused-value-after-ours.md)
@@ -421,6 +423,7 @@ These are fixed, unless their file says otherwise.
 - [The hint of `switch origin/main` named a command that is refused](bug-switch-hint-names-refused-branch.md)
 - [A switch failed on the rows of the branch that it left](bug-switch-migrates-other-branch.md)
 - [A migration recomputed a step under the clone's lock](bug-switch-recomputes-under-lock.md)
+- [One connection's switch redirected another's writes](bug-switch-redirects-other-connection.md)
 - [A recomputed switch never happened under load](bug-switch-starves-at-push-limit.md)
 - [A sync after a partial recovery dropped the only copy of older commits](bug-sync-after-partial-recovery.md)
 - [A sync of an older clone removed its own commit from its rows](bug-sync-removes-own-late-commit.md)
@@ -434,6 +437,7 @@ These are fixed, unless their file says otherwise.
 - [Two separations of identical inserts repeated an edited row](bug-two-separations-repeat-edited-row.md)
 - [The shell dropped lines that arrived together](bug-typed-ahead-lines.md)
 - [A mirror that was copied before the node's check of a migration blocked every sync](bug-unchecked-mirror-blocks-sync.md)
+- [The child of a concurrent transaction passed to a row that reused its parent's key](bug-uncommitted-reinsert.md)
 - [A late update was discarded as an obsolete conflict](bug-uncopied-update-in-obsolete-conflict.md)
 - [A completed resolution could not be pushed](bug-undeliverable-resolution.md)
 - [Undoing or restoring a key update lost, repeated or restored rows](bug-undone-key-update-loses-rows.md)

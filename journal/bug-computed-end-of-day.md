@@ -23,12 +23,16 @@ A model tester found two regressions of the first version. `nullif($1 || ' close
 ended in the literal `'24:00'` was refused. Requiring two digits after the date and seconds after a leading `24:00` was not enough: another tester showed
 `' 12:00 lunch'` respelled and `day || ' ' || '24:00'` misordered. Now only text with the shape of a time is respelled, and `24:00` is an hour unless a colon precedes it.
 A third tester showed that this shape omitted `24:00:00 UTC`, so it may end in `UTC` or `GMT`. A valid `printf('%s 23:%s', day, '24:00')` is still refused.
-The same tester showed that a bound inside `coalesce` is still missed. `sql/end_of_day_in_coalesce_precedes_its_day` is an expected failure, and no fix was tried.
+The same tester showed that a bound inside `coalesce` is still missed.
+
+Each of these attempts guessed from the expression where such text can arise. The final fix does not guess: in a statement and the views that it reads, all text that is ordered
+against a TIMESTAMP is respelled at run time. A new migration fails on such text instead, because its steps must equal those of an applied one.
 
 ## Cost
 
-One more function call for such a bound. Such text still precedes its day if it comes from a column or is computed in a subquery.
+One more function call for such a bound. In a CHECK constraint, and when a late commit brings it to a published migration, such text still precedes its day.
 
 ## Tests
 
 `computed_end_of_day_follows_the_times_of_that_day` in crates/pgwire/tests/pgwire/portals.rs, and the script sql/computed_end_of_day_precedes_its_day.sh.
+`end_of_day_follows_its_day_wherever_it_comes_from` and `sql/end_of_day_in_coalesce_precedes_its_day` cover the final fix.

@@ -32,8 +32,7 @@ later `push --upgrade` drops. `resolve --ours` accepts it.
 
 `first_push_has_no_conflict_with_the_migrations_that_it_publishes` in `crates/client/tests/client/sync.rs`, and the script.
 
-## Open
+## Branches from before the first push
 
-A branch from before the first push lacks the resolving commit, and still has the conflict
-(`branch_conflicts_with_own_drop_table_after_first_push`, an expected failure, by a model tester). No fix was built. The acceptance would
-have to be a part of the commit itself.
+Such a branch lacks the resolving commit, and had the conflict too (`branch_conflicts_with_own_drop_table_after_first_push`, by a model tester). Its first push to an empty
+remote branch now accepts the same consequences, if the clone's `main` has the changes that cause them.

@@ -14,7 +14,7 @@ Only `--from-branch REMOTE/BRANCH` asked the remote. A local branch still had th
 
 ## Fix
 
-A branch other than `main` asks the remote about the files that it is to apply. If the remote does not answer within 1 s, a file is still computed, because migrating must work offline. `bug-offline-branch-keeps-other-migration-result.md` covers that case.
+A branch other than `main` asks the remote about the files that it is to apply. If the remote does not answer within 1 s, its stored verdicts apply. `bug-offline-branch-keeps-other-migration-result.md` covers that case.
 
 ## Attempts that failed
 

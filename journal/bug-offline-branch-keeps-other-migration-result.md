@@ -18,17 +18,21 @@ A merge of `main` into a branch that has applied a published migration itself co
 commit of the branch can reach through foreign keys or the migrations. The hint merges the branch into a new one from `main`. The check needs no remote.
 The remote already refused to push such a branch.
 
+Later, the branch was kept from computing the migration at all. A store keeps the verdicts of the remote's last reply about `main` in a file. Offline, a migration is refused if it is
+irreproducible there, or is published and has no verdict. Refusing every published migration offline would have broken offline work, and a clone cannot tell which release published one.
+A missing or torn file only refuses, so it is never synced. Each reply about `main` costs one more open and read.
+
 ## Attempts that failed
 
 See `bug-local-source-recomputes-irreproducible-migration.md`.
 
 ## Cost
 
-Until that merge, the branch reads the result of this release. The check is skipped if the clone lacks the log back to the fork, if the branch has
+A branch that computes the file before the clone knows of its publication reads, until that merge, the result of this release. The check is skipped if the clone lacks the log back to the fork, if the branch has
 a graft or no longer holds the version, and for tables that its own older commits affect. If the results differ, a merge reads the branch's log
 backward until its commits explain that.
 
 ## Tests
 
 `branch_that_has_computed_an_irreproducible_migration_offline_does_not_merge_main` and `migration/offline_branch_recomputes_irreproducible_migration`.
-The expected failure `migration/offline_branch_reads_other_rows_than_main` shows the cost.
+`migration/offline_branch_reads_other_rows_than_main` covers the verdicts.

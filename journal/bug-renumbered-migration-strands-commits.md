@@ -1,4 +1,4 @@
-# Commits on a renumbered migration cannot be merged (open)
+# Commits on a renumbered migration could not be merged
 
 ## Who found it
 
@@ -14,7 +14,9 @@ A commit names the chain of migrations that it was written on, and the IDs of ta
 
 ## Fix
 
-None. Nothing is lost: the branch keeps the commits, and `show` prints the rows to write again.
+`merge` copies the net change into one ordinary commit, but only where that means the same: the commits are plain edits, each written row is still as its author saw it, and no
+other migration reads or rewrites its table. Every written cell counts as read. No graft is added, so a reset leaves nothing behind. The copy has a nonce that names the
+originals, which makes a second merge a no-op; a reworded copy has changed the rows, which refuses it. In every other case the merge is refused, and `show` prints the rows to write again.
 
 ## Attempts that failed
 
@@ -26,12 +28,10 @@ name. That was built and then undone, because the tester of the core, a model, s
 - `reset` dropped the grafts and kept the change, which a second merge repeated (`renumbered_merge_repeats_after_reset`).
 - `reset --hard HEAD~1` dropped the change and kept the grafts, so no later merge made it (`renumbered_merge_is_skipped_after_hard_reset`).
 
-A fix must translate each commit with its reads and marks to the other chain, and tie each copy to its original.
-
 ## Cost
 
-None.
+The originals become one commit. Key updates, deletes of referenced rows and bulk writes are not copied.
 
 ## Tests
 
-The script is an expected failure. The three others accept a refusal, and pass.
+The script, the three above, and three tests in `crates/client/tests/client/undo/aborts.rs`.

@@ -14,18 +14,18 @@ An `UPDATE` stored a time from a common table with `strftime(..., 'now')`, and `
 
 ## Fix
 
-In a new DML statement that has `WITH` and either `RETURNING` or an upsert, a date function whose time is the literal `'now'` or is omitted reads one
-time for the whole statement. So do `CURRENT_DATE` and `CURRENT_TIME`. `now()` could not replace them, because it is the start of the transaction.
+In every statement, each time argument that can be `'now'` passes through a function that gives it one time for the whole statement. So do `CURRENT_DATE` and
+`CURRENT_TIME`. `now()` could not replace them, because it is the start of the transaction.
 
 ## Attempts that failed
 
-None. A model tester found that the refusal of such a migration now names `anabranch_clock()` instead of the user's call.
-`migration/migration_error_names_internal_clock_function` is an expected failure.
+The first fix replaced only the literal `'now'`, in DML with `WITH` and either `RETURNING` or an upsert. It missed parameters, data and cached views. It also applied to new
+migrations, whose refusal then named `anabranch_clock()` (`migration/migration_error_names_internal_clock_function`).
 
 ## Cost
 
-SQLite's clock is still read for `'subsec'` as a time, and for `'now'` as a parameter or as data.
+One more call for each date function of text. SQLite's clock is still read for `'subsec'` as a parameter or as data.
 
 ## Tests
 
-`returning_and_upserts_read_the_same_clock_as_their_common_table` in crates/sql/tests/sql/dml.rs, and the script sql/returning_reads_clock_of_common_table_again.sh.
+`returning_and_upserts_read_the_same_clock_as_their_common_table` and `statement_reads_the_clock_once_wherever_now_comes_from`, and the script sql/returning_reads_clock_of_common_table_again.sh.

@@ -39,3 +39,7 @@ A published migration that rounded an integer becomes irreproducible. No time wa
 `text_that_would_become_another_number_has_no_conversion` and `only_a_new_conversion_without_using_must_keep_every_digit` in
 `migrate/tests/migrate/references.rs`, and `leading_zeros_stop_a_conversion_only_until_it_is_published` in
 `client/tests/client/migrations/local_tables.rs`.
+
+## Later
+
+Such a late commit is now [a conflict](bug-late-commit-loses-value.md).

@@ -32,7 +32,7 @@ The tester of the fixes, a model, found two faults of the second version. Many d
 
 About 170 bytes and a few for each table in the clone's state, whose format 3 has one more field, and a hash for each deleted parent. If 32
 deletes follow a concurrent one in the parent's table, any change of the parent fails the transaction, which can be repeated. So does a
-`reset --hard` that only discards an update of the parent (`hard_reset_of_update_fails_transaction_with_new_child`, an expected failure).
+`reset --hard`, unless it discards only plain updates of that table (`hard_reset_of_update_fails_transaction_with_new_child`).
 
 ## Tests
 

@@ -63,7 +63,7 @@ pub(super) fn push_commits(
     exchange.is_first_push |= is_new_database
         && is_remote_empty
         && (exchange.remote.get_name() == DEFAULT_BRANCH
-            || is_older_than_first_push(&exchange.update)?);
+            || is_older_than_first_push(exchange.update)?);
     settle_outdated_claim(exchange)?;
     match options.upgrade {
         // The first push creates the database, with all of its versions.

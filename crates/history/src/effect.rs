@@ -125,8 +125,7 @@ pub(crate) enum RedirectScope {
     References,
     /// Every write to the row.
     Writes,
-    /// Concurrent commits deleted the row that would have the key. It affects only an insert of that key
-    /// whose author missed one of them, and no reference.
+    /// Nothing. Only release 0.2.0 records it, for a row that concurrent commits deleted.
     Deleted,
 }
 

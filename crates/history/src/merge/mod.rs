@@ -5,7 +5,6 @@
 //! migration into that version's base, where they meet its commits as concurrent writes; and so on.
 //! The first version that has conflicts ends the merge.
 
-mod acquired_keys;
 mod amended;
 mod cell;
 mod claim;
@@ -26,7 +25,7 @@ mod rebase;
 mod rebased_row;
 mod recovery;
 mod redirected_writes;
-mod references;
+
 mod reinsert;
 mod repeated_increments;
 mod retired_writes;
@@ -539,15 +538,12 @@ impl Merger<'_> {
         let HeadMerger { ref rows, entry, max_conflict_count, .. } = merger;
         let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
         if effects.is_ok()
-            && let conflicts = match self.history.uses_guard() {
-                true if self.request.skips_guard => Vec::new(),
-                true => check.find_guard_conflicts(AffectedKeys {
-                    rows,
-                    migrated: migrated.as_ref(),
-                    unchecked_rows,
-                })?,
-                false => check.find_reused_key_conflicts(unchecked_rows)?,
-            }
+            && !self.request.skips_guard
+            && let conflicts = check.find_guard_conflicts(AffectedKeys {
+                rows,
+                migrated: migrated.as_ref(),
+                unchecked_rows,
+            })?
             && !conflicts.is_empty()
         {
             effects = Err(conflicts);

@@ -3,12 +3,9 @@
 //! A write lists the origins of its row. The run of a migration tells where an origin's source is
 //! now. A clone that lacks the run learns the same from the relocations in the log.
 
-use std::collections::BTreeSet;
-
 use anabranch_table::{RowId, SchemaVersion};
 use itertools::Itertools;
 
-use super::amended::list_amended_writes;
 use super::cell::DecodedWrite;
 use super::row::RowMerger;
 use crate::effect::Observer;
@@ -28,12 +25,6 @@ impl RowMerger<'_> {
                     moved_to.get_or_insert_default().extend(targets);
                 }
             }
-        }
-        if moved_to.is_none()
-            && !self.history.uses_guard()
-            && self.has_deletes_of_different_rows(row, heads)?
-        {
-            return Ok(Some(Vec::new()));
         }
         if let Some(targets) = &mut moved_to {
             let schema = self.history.get_schema(self.branch, self.version)?;
@@ -67,14 +58,9 @@ impl RowMerger<'_> {
             }
             targets.extend(found);
         }
-        let mut is_replaced = false;
-        if self.history.uses_guard() {
-            // A row that collapses several is the same while one of its author's sources remains.
-            is_moved &= !remains;
-            if let Some(has_other_source) = self.has_other_source(head, origins)? {
-                (is_moved, is_replaced) = (has_other_source, has_other_source);
-            }
-        }
+        // A row that collapses several is the same while one of its author's sources remains.
+        let has_other_source = self.has_other_source(head, origins)?;
+        let is_moved = has_other_source.unwrap_or(is_moved && !remains);
         if !is_moved || !self.is_migrated_into(head, *version, target, row)? {
             return Ok(None);
         }
@@ -90,61 +76,11 @@ impl RowMerger<'_> {
         }
         // A later migration can give a copy of the moved row the key that it had before.
         let is_identical = origins.iter().any(|origin| origin.is_one_of_identical);
-        let has_returned = !is_replaced
+        let has_returned = has_other_source.is_none()
             && !is_identical
             && targets.contains(row)
             && self.has_same_base_row(row, head)?;
         Ok((!has_returned).then_some(targets))
-    }
-
-    /// Returns whether two of `heads` delete `row`, and each author had one of the identical rows underneath
-    /// it that the other lacked. One key then stands for two rows, and only one of them would be deleted.
-    fn has_deletes_of_different_rows(&self, row: &RowId, heads: &[&DecodedWrite]) -> Result<bool> {
-        let deletes = heads.iter().copied().filter(|head| head.is_counted_delete());
-        let deletes = deletes.filter(|head| head.list_origins().next().is_some()).collect_vec();
-        let [first, ..] = deletes[..] else { return Ok(false) };
-        if deletes.iter().all(|head| head.list_origins().eq(first.list_origins()))
-            || self.history.get_base_row(self.branch, self.version, row)?.is_none()
-        {
-            return Ok(false);
-        }
-        let origins = deletes.iter().flat_map(|head| head.list_origins());
-        for (version, target) in BTreeSet::from_iter(origins.map(|it| (it.version, &it.target))) {
-            let sources = self.get_lineage().list_sources(version, target)?.into_iter();
-            let identical_rows =
-                BTreeSet::from_iter(sources.filter(|it| it.is_one_of_identical).map(|it| it.row));
-            let mut seen_sets = Vec::new();
-            for head in &deletes {
-                let seen =
-                    head.list_origins().filter(|it| it.version == version && it.target == *target);
-                let seen = seen.map(|it| &it.source).filter(|it| identical_rows.contains(it));
-                let seen = BTreeSet::from_iter(seen);
-                if !seen.is_empty() && self.is_migrated_into(head, version, target, row)? {
-                    seen_sets.push((&head.stamp, seen));
-                }
-            }
-            for ((left, left_rows), (right, right_rows)) in seen_sets.iter().tuple_combinations() {
-                if !left_rows.is_subset(right_rows)
-                    && !right_rows.is_subset(left_rows)
-                    && !self.are_accepted_deletes(row, left, right)?
-                {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
-    }
-
-    /// Returns whether a log has accepted the deletes `left` and `right` of `row` together, as earlier
-    /// releases did. In the branch's own log they count again once an incoming commit amends the row.
-    fn are_accepted_deletes(&self, row: &RowId, left: &Stamp, right: &Stamp) -> Result<bool> {
-        let position = self.entry.first_position;
-        if left.position.max(right.position) >= position {
-            return Ok(self.share_merged_log(left, right));
-        }
-        let schema = self.history.get_schema(self.branch, self.version)?;
-        let table = get_table(&schema, row.table)?;
-        Ok(list_amended_writes(self.reader, self.version, table, &row.key, position)?.is_empty())
     }
 
     /// Returns whether the author of `head` saw the base row `target` of `version` migrated into

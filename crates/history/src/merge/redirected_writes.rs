@@ -9,7 +9,6 @@ use std::ops::Range;
 use anabranch_table::{ColumnId, ForeignKey, Key, RowId, TableSchema, Value};
 use itertools::Itertools;
 
-use super::acquired_keys::{KeyAcquisition, RetiredRows};
 use super::cell::DecodedWrite;
 use super::consequence::is_same_key;
 use super::write_check::WriteCheck;
@@ -45,12 +44,7 @@ impl WriteCheck<'_> {
                     self.check_redirect(PlacedRedirect { redirect, positions }, &mut conflicts)?;
                 }
             }
-            if !self.rows.history.uses_guard() {
-                self.check_incoming_references(prefix, &mut conflicts)?;
-            }
         }
-        let oldest_version = conflicts.iter().map(|conflict| conflict.version).min();
-        conflicts.retain(|conflict| Some(conflict.version) == oldest_version);
         Ok(conflicts.into_iter().unique_by(|it| it.rows[0].clone()).collect())
     }
 
@@ -62,7 +56,6 @@ impl WriteCheck<'_> {
             false => self.entry.first_position,
         };
         if redirect.scope == RedirectScope::Deleted {
-            conflicts.extend(self.find_reinsert_conflict(redirect, first_position)?);
             return Ok(());
         }
         let mut check_row = |table: &TableSchema, key: Key, reference: Option<&ForeignKey>| {
@@ -71,12 +64,7 @@ impl WriteCheck<'_> {
                     if (reference.is_some() || self.is_affected(table, &write, redirect.scope)?)
                         && self.is_concurrent(placed, &write)?
                     {
-                        conflicts.push(self.create_conflict(
-                            table,
-                            &write,
-                            reference,
-                            Some(redirect),
-                        )?);
+                        conflicts.push(self.create_conflict(table, &write, reference, redirect)?);
                     }
                 }
             }
@@ -106,118 +94,6 @@ impl WriteCheck<'_> {
             let values = cells.map(|(_, value)| value.clone()).collect_vec();
             for key in self.head.find_keys(nodes, child, &reference.columns, &values, usize::MAX)? {
                 check_row(child, key, Some(reference))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns the conflict of an insert at `first_position` or later of the key of `redirect` with a delete
-    /// that its author missed. It names the row that the incoming side wrote, which that side can retract.
-    fn find_reinsert_conflict(
-        &self,
-        redirect: &Redirect,
-        first_position: u64,
-    ) -> Result<Option<Conflict>> {
-        let WriteReader { history, branch, .. } = self.rows.get_writes();
-        let (Some(key), [(version, row)]) = (&redirect.key, &redirect.causes[..]) else {
-            return Ok(None);
-        };
-        let (table, schema) =
-            (get_table(&self.head.schema, redirect.table)?, history.get_schema(branch, *version)?);
-        let old_table = get_table(&schema, row.table)?;
-        let mut writes =
-            self.rows.list_writes(self.rows.version, table, &key.row, first_position)?;
-        // A resolution that restores the row has already decided against its delete.
-        writes.retain(|write| !write.is_update());
-        let writes = find_heads(writes.iter(), |write| &write.stamp).into_iter().filter(|it| {
-            !it.is_delete() && !it.write.kind.is_resolution() && it.write.observed_base.is_none()
-        });
-        for write in writes {
-            let position = write.stamp.ancestors.get_prefix();
-            let (older, _) = self.rows.get_writes().list_live(
-                *version,
-                old_table,
-                &row.key,
-                position,
-                |_| true,
-            )?;
-            let is_missed = |it: &&DecodedWrite| {
-                it.is_counted_delete()
-                    && it.stamp.position.max(write.stamp.position) >= self.entry.first_position
-                    && !write.stamp.includes(&it.stamp)
-                    && !it.stamp.includes(&write.stamp)
-                    && !self.rows.share_merged_log(&it.stamp, &write.stamp)
-            };
-            if !find_heads(older.iter(), |it| &it.stamp).iter().any(is_missed) {
-                continue;
-            }
-            let message = format!(
-                "row {} of {} was deleted at schema version {version}, and concurrently inserted again as \
-                 row {} of {}",
-                old_table.format_key(&row.key),
-                old_table.name,
-                table.format_key(&key.row),
-                table.name
-            );
-            let (version, row) = match write.stamp.position < self.entry.first_position {
-                true => (*version, row.clone()),
-                false => (self.rows.version, RowId { table: table.id, key: key.row.clone() }),
-            };
-            let (kind, rows) = (ConflictKind::UntracedMove, vec![row]);
-            return Ok(Some(Conflict {
-                version,
-                kind,
-                rows,
-                columns: Vec::new(),
-                message,
-                consequences: Vec::new(),
-                causes: Vec::new(),
-            }));
-        }
-        Ok(None)
-    }
-
-    /// Checks that each parent of an incoming write had its key for the author of that write.
-    fn check_incoming_references(&self, prefix: u64, conflicts: &mut Vec<Conflict>) -> Result<()> {
-        let retired_rows = &RetiredRows::new(prefix);
-        let record = self.rows.history.get_record(self.rows.branch, self.rows.version)?;
-        for &parent in &record.traced_tables {
-            let Some(parent) = self.head.schema.get_table(parent) else { continue };
-            let references = self.head.schema.list_references_to(parent.id);
-            for (child, reference) in
-                references.filter(|it| is_same_key(&it.1.parent_columns, &parent.primary_key))
-            {
-                // Without the lineage, origins do not show that a key has followed another parent.
-                let is_addressed_by_parent =
-                    reference.columns.iter().all(|it| child.primary_key.contains(it))
-                        && self
-                            .rows
-                            .get_lineage()
-                            .has_retired_lineage(&RowId { table: child.id, key: Key::default() })?;
-                let written = Some(reference).filter(|_| !is_addressed_by_parent);
-                self.visit_written_keys(child.id, false, |key| {
-                    let Some(row) = self.find_parent(child, &key, reference)? else {
-                        return Ok(());
-                    };
-                    for author in
-                        &self.list_heads(child, &key, written, self.entry.first_position)?
-                    {
-                        let acquisition =
-                            KeyAcquisition { writes: self.rows.get_writes(), author, retired_rows };
-                        if conflicts.len() < self.max_conflict_count
-                            && let Some(cause) =
-                                acquisition.find_cause(self.rows.version, &row, None)?
-                            && !self.are_acknowledged(&cause, &author.stamp)
-                        {
-                            let reference =
-                                written
-                                    .or(Some(reference)
-                                        .filter(|_| author.get_inserted_row().is_some()));
-                            conflicts.push(self.create_conflict(child, author, reference, None)?);
-                        }
-                    }
-                    Ok(())
-                })?;
             }
         }
         Ok(())
@@ -318,7 +194,7 @@ impl WriteCheck<'_> {
         table: &TableSchema,
         write: &DecodedWrite,
         reference: Option<&ForeignKey>,
-        redirect: Option<&Redirect>,
+        redirect: &Redirect,
     ) -> Result<Conflict> {
         let key = &write.write.key;
         let (mut rows, mut columns) =
@@ -333,7 +209,7 @@ impl WriteCheck<'_> {
                 columns.join(", ")
             );
             if write.stamp.position < self.entry.first_position {
-                rows.extend(match redirect.and_then(|redirect| redirect.key.as_ref()) {
+                rows.extend(match &redirect.key {
                     Some(former) => Some(RowId { table: parent.id, key: former.row.clone() }),
                     None => self.find_parent(table, key, reference)?,
                 });

@@ -16,8 +16,8 @@ use super::records::{
     encode_commit_subject, encode_copy_subject, encode_delete_subject,
     encode_key_update_amendment_subject, encode_observer_subject, encode_omission_subject,
     encode_redirect_subject, encode_relocation_subject, encode_replacement_subject,
-    encode_sequence_subject, encode_stashed_delete_subject, encode_table_delete_subject,
-    encode_unlisted_subject, encode_write_subject,
+    encode_sequence_subject, encode_table_delete_subject, encode_unlisted_subject,
+    encode_write_subject,
 };
 use super::recovery_grafts::RecoveryGraft;
 use super::superseded_values::WriteList;
@@ -259,13 +259,6 @@ impl<'a> TimelineReader<'a> {
     ) -> Result<Option<u64>> {
         let subject = encode_table_delete_subject(table);
         Ok(self.scan_except(&subject, first_position, skipped)?.first().copied())
-    }
-
-    /// Returns whether `commit` holds stashed changes that may delete rows.
-    pub fn has_stashed_deletes(&self, commit: &Stamp) -> Result<bool> {
-        Ok(!self
-            .scan::<()>(&encode_stashed_delete_subject(&commit.id), commit.position)?
-            .is_empty())
     }
 
     /// Returns the tables in which a commit updates a primary key or amends a write.

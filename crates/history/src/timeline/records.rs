@@ -6,7 +6,6 @@
 //! | `X` version table key         | The same, for an overwrite; it has no `W` record   |
 //! | `E` version table key         | None: that write removes a row, and is not 0.1.0's |
 //! | `I` table                     | The position of a commit that may delete rows of it |
-//! | `J` commit ID                 | None: that commit has an `I` record and is stashed |
 //! | `B` version table             | The stamp and the bulk write of a commit           |
 //! | `F`                           | The tables of a commit's key updates, resolutions and amendments |
 //! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
@@ -131,10 +130,6 @@ pub(super) fn encode_copy_subject(version: SchemaVersion, identity: &[u8; 16]) -
     [&b"K"[..], &version.0.to_be_bytes(), identity].concat()
 }
 
-pub(super) fn encode_stashed_delete_subject(id: &CommitId) -> Vec<u8> {
-    [&b"J"[..], &id.0].concat()
-}
-
 pub(super) fn encode_commit_subject(id: &CommitId) -> Vec<u8> {
     [&b"C"[..], &id.0].concat()
 }
@@ -202,9 +197,6 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
         TableWrites::Bulk(write) => !write.before.is_empty(),
     });
     let deleting = BTreeSet::from_iter(deleting.map(|(table, _)| *table));
-    if commit.kind == CommitKind::Stashed && !deleting.is_empty() {
-        records.add_record(&encode_stashed_delete_subject(&stamp.id), position, &());
-    }
     for table in deleting {
         records.add_record(&encode_table_delete_subject(table), position, &position);
     }

@@ -3,8 +3,6 @@
 //! A write records the origins of its own row only, and only as far as the lineage has them. That
 //! leaves references, rows without lineage, identical rows and rows that are keyed by a position.
 
-mod deleted_rows;
-
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
@@ -15,7 +13,6 @@ use anabranch_table::{
 };
 use itertools::Itertools;
 
-use self::deleted_rows::DeletedRow;
 use super::bystanders::Bystanders;
 use super::untraced_copies::UntracedCopy;
 use super::{ConsequenceCheck, VersionedRow};
@@ -37,8 +34,6 @@ pub(in crate::merge) struct RedirectedRows {
     rows: BTreeMap<VersionedRow, (RedirectScope, Vec<VersionedRow>)>,
     /// The tables in which they are too many to list.
     unlisted_tables: BTreeMap<(SchemaVersion, TableId), RedirectScope>,
-    /// The rows that the last checked version would have without concurrent deletes.
-    deleted_rows: Vec<DeletedRow>,
 }
 
 /// Finds the redirects of the base of the checked version.
@@ -54,7 +49,7 @@ pub(in crate::merge) struct RedirectFinder<'a> {
 impl RedirectFinder<'_> {
     pub fn find_redirects(mut self) -> Result<Vec<Redirect>> {
         let ConsequenceCheck { history, before, after, version } = self.check;
-        let deleted_rows = std::mem::take(&mut self.found.deleted_rows);
+
         if before.get_run(version).is_none() || after.get_run(version).is_none() {
             return Ok(Vec::new());
         }
@@ -85,9 +80,7 @@ impl RedirectFinder<'_> {
             let indirect = redirects.iter_mut().filter(|redirect| redirect.causes.is_empty());
             indirect.for_each(|redirect| redirect.causes.clone_from(&causes));
         }
-        if !history.uses_guard() {
-            redirects.extend(self.migrate_deleted_rows(deleted_rows)?);
-        }
+
         Ok(redirects)
     }
 
@@ -563,14 +556,7 @@ pub(in crate::merge) fn limit_redirects(
     version: SchemaVersion,
     redirects: &mut Vec<Redirect>,
 ) -> Result<()> {
-    let is_too_large = |redirects: &Vec<Redirect>| {
-        redirects.len() > history.bulk_row_count || encode(redirects).len() > BULK_BYTE_COUNT
-    };
-    // One for a whole table would make every insert conflict.
-    if is_too_large(redirects) {
-        redirects.retain(|redirect| redirect.scope != RedirectScope::Deleted);
-    }
-    if is_too_large(redirects) {
+    if redirects.len() > history.bulk_row_count || encode(redirects).len() > BULK_BYTE_COUNT {
         let scopes = redirects.drain(..).map(|it| (it.table, it.scope)).into_grouping_map().max();
         let causes = list_first_late_rows(history, entry, version)?;
         for (table, scope) in scopes.into_iter().sorted() {

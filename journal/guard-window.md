@@ -33,7 +33,8 @@ So the plan's lookup of `E` for a whole version was not needed. The window grows
 Each extension was switched off in turn. The oracle found none of the four changes in 600 histories of its `resolutions`
 mix. So
 [guard.rs](../crates/history/tests/history/guard.rs) has a fixed history for the amended commit, for the later key writes and
-for the reinserts, and each fails without its extension. The prefix of the amending commit has only an argument: a
+for the reinserts, and each fails without its extension. The first versions of two of them did not: they ended with a
+plain delete, which the evaluation cannot combine with an update either. They now end with a reinsert. The prefix of the amending commit has only an argument: a
 confirmation is a newest commit of its cell, and its author may have missed the retraction of another write to it.
 
 A key change over a changed base row reads the version's writes to that key, to learn whether it moved the base row.

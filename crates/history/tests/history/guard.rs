@@ -208,12 +208,14 @@ fn merge_revert_on_tip(database: &Database, commit: &Commit) -> Outcome {
 }
 
 #[test]
-fn discarding_one_of_two_deletes_exposes_the_update_that_only_it_had() {
+fn discarding_one_of_two_removals_exposes_the_update_that_only_it_had() {
     let start = create_database(&[INSERT]);
-    let updated = start.execute(RETITLE);
-    let delete = updated.commit(DELETE);
-    let deleted = updated.merge(delete.clone()).merge(start.commit(DELETE));
-    assert_eq!(merge_revert_on_tip(&deleted, &delete), Err(vec![Existence]));
+    let updated = start.execute(INCREMENT);
+    for sql in [DELETE, "DELETE FROM t; INSERT INTO t (id) VALUES (1)"] {
+        let removal = updated.commit(sql);
+        let removed = updated.merge(removal.clone()).merge(start.commit(sql));
+        assert_eq!(merge_revert_on_tip(&removed, &removal), Err(vec![Existence]));
+    }
 }
 
 #[test]
@@ -235,11 +237,11 @@ fn reinserts_conflict_if_only_one_author_had_an_earlier_reinsert() {
 }
 
 #[test]
-fn restored_update_conflicts_with_a_delete_that_precedes_it_in_the_log() {
+fn restored_increment_conflicts_with_a_delete_that_precedes_it_in_the_log() {
     let start = create_database(&[INSERT]);
-    let updater = create_author(&start, &[RETITLE], 1);
+    let updater = create_author(&start, &[INCREMENT], 1);
     let commits = updater.clone().revert(&updater.commits[0], 2).commits;
-    let mut deleted = start.execute(DELETE);
+    let mut deleted = start.execute(DELETE).execute(INSERT);
     deleted.branch = merge(&deleted.history, &deleted.branch, &commits, &[]).branch;
     assert_eq!(merge_revert_on_tip(&deleted, &commits[1]), Err(vec![Existence]));
 }

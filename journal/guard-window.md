@@ -26,15 +26,16 @@ So the plan's lookup of `E` for a whole version was not needed. The window grows
 
 | Case | Window |
 |---|---|
-| An incoming commit amends a write, or has missed an amendment | The prefixes of the amending commit and of the amended one |
-| That changes a status | Also the prefixes of the key writes that this finds. Retracting one of two deletes exposes an update that only it had |
+| An incoming commit amends a write, or has missed an amendment | The prefixes of the amending commit and of the newest writes to the key. Retracting one of two removals exposes an update that only it had |
+| That changes a status | Also the prefix of the amended commit |
 | Two concurrent reinserts | The prefixes of both |
 
 Each extension was switched off in turn. The oracle found none of the four changes in 600 histories of its `resolutions`
 mix. So
-[guard.rs](../crates/history/tests/history/guard.rs) has a fixed history for the amended commit, for the later key writes and
+[guard.rs](../crates/history/tests/history/guard.rs) has a fixed history for the amended commit, for the newest key writes and
 for the reinserts, and each fails without its extension. The first versions of two of them did not: they ended with a
-plain delete, which the evaluation cannot combine with an update either. They now end with a reinsert. The prefix of the amending commit has only an argument: a
+plain delete, which the evaluation cannot combine with an update either. They now end with a reinsert. That also showed that a second
+read, from the prefixes of all key writes that the first had found, was never needed. The prefix of the amending commit has only an argument: a
 confirmation is a newest commit of its cell, and its author may have missed the retraction of another write to it.
 
 A key change over a changed base row reads the version's writes to that key, to learn whether it moved the base row.

@@ -26,9 +26,6 @@ pub(crate) struct AmendedWrite {
     pub target: Stamp,
     /// The updated column, or `None` for an insert or a delete.
     pub column: Option<ColumnId>,
-    /// Whether this is an update whose row was later deleted and inserted again, so that no newer write
-    /// builds on it. Only [`super::WriteReader::mark_replaced_updates`] sets it.
-    pub is_replaced: bool,
     /// Whether this is a cell of an update by which another row took the key. The key then identifies
     /// a different row with and without the write.
     pub is_key_reuse: bool,
@@ -221,7 +218,6 @@ impl AmendmentReader<'_> {
                 writes.push(AmendedWrite {
                     target,
                     column,
-                    is_replaced: false,
                     is_key_reuse: false,
                     is_undone_move: false,
                     amendments,

@@ -3,7 +3,7 @@
 use anabranch_table::{Column, ColumnId, MergeRule, Row, TableSchema, Value};
 use itertools::Itertools;
 
-use super::amended::{AmendedWrite, WriteStatus};
+use super::amended::AmendedWrite;
 use crate::stamp::{Stamp, find_heads};
 use crate::{CellChange, Result, RowDelta, RowWrite, WriteKind};
 
@@ -78,6 +78,13 @@ impl DecodedWrite {
     /// Returns whether the write creates a row under a key that was free for its author.
     pub fn is_plain_insert(&self) -> bool {
         matches!(self.write.delta, RowDelta::Insert(_)) && !self.is_key_change()
+    }
+
+    /// Returns whether a statement has put another row under a key that its author's base had.
+    pub fn is_replacing_base_row(&self) -> bool {
+        self.get_inserted_row().is_some()
+            && (self.write.kind == WriteKind::Edit || self.write.kind.is_reusing_key())
+            && self.has_base_row()
     }
 
     /// Returns whether the author had a migrated row underneath the key.
@@ -238,22 +245,13 @@ impl<'a> CellHeads<'a> {
         self.heads.iter().any(|head| head.get_observed_value(self.at) == Some(base))
     }
 
-    /// Returns whether the heads build on another status of the `amended` write to this cell, and
-    /// conflict with its current one. Under a rule, they stand against an undone update.
-    pub fn has_conflict_with(&self, amended: &AmendedWrite) -> bool {
-        !amended.is_replaced
-            && amended.is_stale_in_view(|stamp| self.has_seen(stamp))
-            && (self.at.column.merge_rule.is_none()
-                || amended.get_status() == WriteStatus::Disputed)
-    }
-
     pub fn find_greatest_value(&self) -> Option<Value> {
         self.heads.iter().filter_map(|head| head.get_written_value(self.at)).max().cloned()
     }
 
     /// Merges the heads, which the guard has admitted, with the base cell and the older-version writes
     /// that produced it. Returns `None` for a conflict.
-    pub fn merge_admitted(&self, base: Option<&Value>, inherited: Inherited) -> Option<Value> {
+    pub fn merge(&self, base: Option<&Value>, inherited: Inherited) -> Option<Value> {
         if self.heads.is_empty() {
             return base.cloned();
         }
@@ -269,34 +267,6 @@ impl<'a> CellHeads<'a> {
         }
         candidates.extend(unseen);
         candidates.retain(|candidate| !(supersedes_inserts && candidate.is_plain_insert));
-        select_value(&candidates, self.at.column.merge_rule)
-    }
-
-    /// Merges the heads with the base cell and the older-version writes that produced it.
-    /// Returns `None` for a conflict.
-    pub fn merge(&self, base: Option<&Value>, inherited: Inherited) -> Option<Value> {
-        if self.heads.is_empty() {
-            return base.cloned();
-        }
-        let (mut candidates, unseen) = self.list_candidates(inherited.candidates);
-        let has_seen = |stamp: &Stamp| {
-            self.has_seen(stamp)
-                || unseen.iter().flat_map(|it| &it.stamp).any(|it| it.includes(stamp))
-        };
-        let mut stale =
-            inherited.amended.iter().filter(|it| it.is_stale_in_view(has_seen)).peekable();
-        let is_base_amended = stale.peek().is_some();
-        if self.at.column.merge_rule.is_none() && stale.any(|it| !it.is_replaced) {
-            return None;
-        }
-        if let Some(base) = base
-            && unseen.is_empty()
-            && !is_base_amended
-            && !self.has_observed(base)
-        {
-            candidates.push(Candidate::from_computed_value(base.clone()));
-        }
-        candidates.extend(unseen);
         select_value(&candidates, self.at.column.merge_rule)
     }
 }

@@ -2,11 +2,10 @@
 
 use anabranch_table::{ColumnId, RowId, Value};
 
-use super::cell::{ColumnReference, DecodedWrite};
-use super::key_writes::KeyWrites;
+use super::cell::{Candidate, ColumnReference, DecodedWrite};
 use super::row::RowMerger;
+use crate::Result;
 use crate::stamp::find_heads;
-use crate::{Result, RowWrite, WriteKind};
 
 /// Returns `current + after - before`, or `None` unless all are integers and the result is one.
 pub fn add_difference(current: &Value, before: &Value, after: &Value) -> Option<Value> {
@@ -38,13 +37,8 @@ pub(crate) fn merge_counter(
 ) -> Option<Value> {
     let resets = find_heads(writes.iter().filter(|write| !write.is_update()), |write| &write.stamp);
     let inserts: Vec<_> = resets.iter().filter(|reset| !reset.is_delete()).collect();
-    let repeats_increments = |kind: WriteKind| kind.is_resolution() || kind == WriteKind::KeyUpdate;
-    if inserts.len() > 1 && inserts.iter().any(|insert| repeats_increments(insert.write.kind)) {
-        return None;
-    }
-    let is_move_to_free_key =
-        |write: &RowWrite| write.kind == WriteKind::KeyUpdate && write.observed_base.is_none();
-    if base.is_some() && inserts.iter().any(|insert| is_move_to_free_key(&insert.write)) {
+    // A resolving insert repeats earlier increments.
+    if inserts.len() > 1 && inserts.iter().any(|insert| insert.write.kind.is_resolution()) {
         return None;
     }
     let inserted: i128 =
@@ -63,34 +57,27 @@ pub(crate) fn merge_counter(
     convert_sum(sum)
 }
 
-/// Returns whether a newest insert among `writes` is concurrent with an insert of `row` at an older
-/// version, and one of the two is a key update. Their values of the counter `column` then conflict.
-pub(super) fn has_key_update_across_versions(
+/// If a reinsert is among the newest of `writes` to set the counter `at`, returns the values of the
+/// older inserts that are concurrent with them, which only an earlier release has accepted. The rest of
+/// the change of its base cell concerns the deleted row, and must not change the new one.
+pub(super) fn find_concurrent_counters(
     rows: &RowMerger,
     row: &RowId,
     writes: &[DecodedWrite],
-    column: ColumnId,
-) -> Result<bool> {
-    let resets = find_heads(writes.iter().filter(|write| !write.is_update()), |write| &write.stamp);
-    let prefix = resets.iter().map(|it| it.stamp.ancestors.get_prefix()).max().unwrap_or(0);
-    let older = KeyWrites::read_older(rows, row, prefix)?;
-    let is_concurrent = |old: &DecodedWrite| {
-        !resets.iter().any(|it| it.stamp.includes(&old.stamp) || old.stamp.includes(&it.stamp))
-    };
-    for (version, old) in older.find_heads(|write| !write.is_update()) {
-        let has_key_update = resets.iter().any(|new| {
-            !new.is_delete() && [old.write.kind, new.write.kind].contains(&WriteKind::KeyUpdate)
-        });
-        if has_key_update && !old.is_delete() && is_concurrent(old) {
-            // Only the migrations after `version` must copy the column.
-            let (writes, versions) = (rows.get_writes(), *version..=*version);
-            let since = KeyWrites::read(writes, row, versions, rows.version, prefix)?;
-            if since.copied_columns.contains(&column) {
-                return Ok(true);
-            }
-        }
+    at: ColumnReference,
+) -> Result<Option<Vec<Value>>> {
+    let resets = find_heads(writes.iter().filter(|it| !it.is_update()), |it| &it.stamp);
+    if !resets.iter().any(|it| it.is_replacing_base_row()) {
+        return Ok(None);
     }
-    Ok(false)
+    let prefix = resets.iter().map(|it| it.stamp.ancestors.get_prefix()).min().unwrap_or(0);
+    let mut candidates = rows.list_inherited(row, at.column.id, prefix)?.candidates;
+    candidates.retain(|candidate| !resets.iter().any(|it| candidate.is_seen_by(it)));
+    let is_concurrent =
+        |candidate: &Candidate| !resets.iter().any(|it| candidate.descends_from(it));
+    let values =
+        candidates.into_iter().map(|it| (!it.is_update && is_concurrent(&it)).then_some(it.value));
+    Ok(values.collect())
 }
 
 fn get_increment(write: &DecodedWrite, column: ColumnId) -> i128 {

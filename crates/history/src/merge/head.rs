@@ -112,8 +112,7 @@ impl HeadMerger<'_> {
         let (merged, conflicts) = merged?;
         let (listed, streamed): (Vec<_>, Vec<_>) = merged.into_iter().partition_map(|it| it);
         let mut conflicts = conflicts.concat();
-        let has_collisions = self.rows.collisions.is_some_and(|it| !it.is_empty());
-        if !conflicts.is_empty() && !self.keeps_conflicted_rows && !has_collisions {
+        if !conflicts.is_empty() && !self.keeps_conflicted_rows {
             return Ok((current, Err(conflicts)));
         }
         let mut head = start.clone();

@@ -2,7 +2,7 @@
 
 use anabranch_table::{ColumnId, RowId, SchemaVersion, TableSchema};
 
-use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
+use super::cell::{Candidate, CellHeads, ColumnReference, DecodedWrite, Inherited};
 use super::row::RowMerger;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
@@ -33,26 +33,6 @@ impl RowMerger<'_> {
             return Ok(Inherited::default());
         }
         self.list_inherited_at(self.version, row, column, first_position, origins)
-    }
-
-    /// Returns whether the base has `row` because of an amendment that one of `heads` did not see,
-    /// whose author had inserted the row instead.
-    pub fn is_restored_under_insert(
-        &self,
-        table: &TableSchema,
-        row: &RowId,
-        heads: &[&DecodedWrite],
-    ) -> Result<bool> {
-        for head in heads.iter().filter(|head| head.write.observed_base.is_none()) {
-            for column in &table.columns {
-                let first_position = head.stamp.ancestors.get_prefix();
-                let amended = self.list_inherited(row, column.id, first_position)?.amended;
-                if amended.iter().any(|write| write.column.is_none() && write.is_stale_for(head)) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
     }
 
     fn list_inherited_at(
@@ -87,7 +67,6 @@ impl RowMerger<'_> {
             result.candidates.extend(written.into_iter().chain(unseen));
             amended.retain(|write| write.is_writing(column));
             amended.extend(inherited.amended);
-            self.get_writes().mark_replaced_updates(version, table, &row.key, &mut amended)?;
             result.amended.extend(amended);
         }
         Ok(result)
@@ -144,4 +123,49 @@ impl RowMerger<'_> {
         }
         Ok(has_row)
     }
+}
+
+/// If `heads` are reinserts, removes the `inherited` updates that descend from a delete of `row`. They
+/// resolve an older version's conflict on the deleted row, and have already merged with that delete.
+/// The base cell must have the value that one of `heads` observed.
+pub(super) fn remove_updates_of_deleted_row(
+    rows: &RowMerger,
+    table: &TableSchema,
+    row: &RowId,
+    heads: &[&DecodedWrite],
+    inherited: &mut Vec<Candidate>,
+) -> Result<()> {
+    let is_unseen_resolution = |candidate: &Candidate| {
+        candidate.is_update
+            && candidate.is_resolution
+            && !heads.iter().any(|head| candidate.is_seen_by(head))
+    };
+    if !heads.is_empty()
+        && heads.iter().all(|head| head.is_replacing_base_row())
+        && inherited.iter().any(is_unseen_resolution)
+    {
+        let position = rows.branch.get_first_position(rows.version);
+        let mut deletes = rows.list_writes(rows.version, table, &row.key, position)?;
+        deletes.retain(DecodedWrite::is_delete);
+        inherited.retain(|it| {
+            !is_unseen_resolution(it) || !deletes.iter().any(|delete| it.descends_from(delete))
+        });
+    }
+    Ok(())
+}
+
+/// Returns the rows of the previous version that the author of `write` saw underneath `row`.
+pub(super) fn list_observed_sources(
+    rows: &RowMerger,
+    write: &DecodedWrite,
+    version: SchemaVersion,
+    row: &RowId,
+) -> Result<Vec<RowId>> {
+    let Some(base) = &write.write.observed_base else { return Ok(Vec::new()) };
+    if rows.history.get_record(rows.branch, version)?.lineage_map.is_identity(row.table) {
+        let previous = rows.history.get_schema(rows.branch, SchemaVersion(version.0 - 1))?;
+        return Ok(Vec::from_iter(previous.get_table(row.table).map(|_| row.clone())));
+    }
+    let origins = base.origins.iter().filter(|it| it.version == version && it.target == *row);
+    Ok(origins.map(|origin| origin.source.clone()).collect())
 }

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use anabranch_table::{ColumnId, RowId, SchemaVersion};
 
 use super::amended::AmendedWrite;
-use super::cell::{DecodedWrite, Inherited};
+use super::cell::DecodedWrite;
 use super::row::RowMerger;
 use super::writes::WriteReader;
 use crate::Result;
@@ -86,12 +86,6 @@ impl KeyWrites {
         }
         let versions = SchemaVersion(1)..=SchemaVersion(rows.version.0 - 1);
         Self::read(rows.get_writes(), row, versions, rows.version, first_position)
-    }
-
-    /// Returns what `column` of a row without a base row inherits: no value, only amendments.
-    pub fn into_inherited(mut self, column: ColumnId) -> Inherited {
-        self.amended.retain(|write| write.column == Some(column));
-        Inherited { candidates: Vec::new(), amended: self.amended }
     }
 
     pub fn list_writes(&self) -> impl Iterator<Item = &DecodedWrite> {

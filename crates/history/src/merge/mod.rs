@@ -11,10 +11,8 @@ mod claim;
 mod consequence;
 mod constraints;
 mod counter;
-mod existence;
-mod former_keys;
+mod evaluation;
 mod guard;
-mod guarded_row;
 mod head;
 mod inheritance;
 mod key_writes;
@@ -26,8 +24,6 @@ mod rebased_row;
 mod recovery;
 mod redirected_writes;
 
-mod reinsert;
-mod repeated_increments;
 mod retired_writes;
 mod rewound;
 mod row;
@@ -60,7 +56,6 @@ pub(crate) use self::recovery::LostAncestors;
 use self::retired_writes::restore_conflicting_cells;
 use self::rewound::RewoundRows;
 use self::row::RowMerger;
-use self::separation::Collisions;
 pub use self::separation::SeparationOptions;
 pub(crate) use self::three_way::merge_cells;
 pub use self::three_way::merge_rows;
@@ -76,8 +71,8 @@ use crate::timeline::{
     list_entry_records,
 };
 use crate::{
-    AcceptedCommit, Branch, ClaimGuard, Commit, Conflict, ConflictKind, Entry, EntryKind, History,
-    Result, Timeline,
+    AcceptedCommit, Branch, ClaimGuard, Commit, Conflict, Entry, EntryKind, History, Result,
+    Timeline,
 };
 
 /// By default, a merge reports at most this many conflicts. Resolving them reveals the next ones.
@@ -170,8 +165,6 @@ pub struct Conflicted {
     /// branch's values in conflicting cells. It is fit only for reading those rows and for
     /// [`crate::Resolution`].
     pub branch: Option<Branch>,
-    /// The commits that resolve the conflicts, if those are key collisions and not too many.
-    separating_commits: Vec<Commit>,
 }
 
 /// A merge that ran ahead of time, so that its cost does not delay other merges.
@@ -244,14 +237,13 @@ impl History {
             request,
             entry: &entry,
             output,
-            separating_commits: Vec::new(),
             rewinds_amended_rows: !timeline.is_complete(),
         };
         let merged = match merger.merge_entry(prepared)? {
             Ok(effects) => merger.propagate_staged()?.map(|run| (effects, run)),
             Err(conflicts) => Err(conflicts),
         };
-        let Merger { output: mut branch, separating_commits, .. } = merger;
+        let Merger { output: mut branch, .. } = merger;
         match merged {
             Ok((effects, staged_run)) => {
                 entry.effects = effects;
@@ -265,11 +257,7 @@ impl History {
             Err(mut conflicts) => {
                 conflicts.truncate(request.get_max_conflict_count());
                 let branch = request.keeps_conflicted_rows.then_some(branch);
-                Ok(MergeOutcome::Conflicted(Box::new(Conflicted {
-                    conflicts,
-                    branch,
-                    separating_commits,
-                })))
+                Ok(MergeOutcome::Conflicted(Box::new(Conflicted { conflicts, branch })))
             }
         }
     }
@@ -343,7 +331,6 @@ struct Merger<'a> {
     entry: &'a Entry,
     /// The result so far.
     output: Branch,
-    separating_commits: Vec<Commit>,
     /// Whether amended rows start from [`RewoundRows`] instead of from their first write.
     rewinds_amended_rows: bool,
 }
@@ -372,7 +359,6 @@ impl Merger<'_> {
         for row in conflicts.iter().flat_map(|conflict| &conflict.rows) {
             if LineageView::new(self.history, &start).has_retired_lineage(row)? {
                 (self.output, self.rewinds_amended_rows) = (start, true);
-                self.separating_commits.clear();
                 return self.merge_entry(prepared);
             }
         }
@@ -473,10 +459,7 @@ impl Merger<'_> {
             true => RewoundRows::compute(self.history, self.reader, self.entry, version)?,
             false => None,
         };
-        let separation = self.request.separation.filter(|_| !self.history.uses_guard());
-        let collisions = separation.map(|it| Collisions::new(it.max_collision_count, self.entry));
         let rows = RowMerger {
-            collisions: collisions.as_ref(),
             rewound: rewound.as_ref(),
             observers: &observers,
             history: self.history,
@@ -507,34 +490,6 @@ impl Merger<'_> {
         };
         let migrated = base.as_ref().map(|_| rebased.select_version(version));
         let (mut head, mut effects) = merger.merge(rebased, prepared_head)?;
-        let colliding_rows = collisions.as_ref().map(Collisions::take_rows).unwrap_or_default();
-        let (moves, unmovable) = match separation {
-            Some(options) => {
-                separation::plan_moves(&merger.rows, self.entry, &head, options, &colliding_rows)?
-            }
-            None => Default::default(),
-        };
-        if let Some(options) = separation.filter(|_| !moves.is_empty()) {
-            if colliding_rows.len() <= options.max_collision_count {
-                self.separating_commits =
-                    separation::create_commits(&merger.rows, self.entry, options, moves);
-            }
-            let (kind, rows) = (ConflictKind::KeyCollision, colliding_rows.into_keys().collect());
-            let message = "concurrent commits inserted different rows under one content key".into();
-            return Ok(Err(vec![Conflict {
-                version,
-                kind,
-                rows,
-                columns: Vec::new(),
-                message,
-                consequences: Vec::new(),
-                causes: Vec::new(),
-            }]));
-        }
-        // A row that has another conflict is reported once that is resolved.
-        if effects.is_ok() && !unmovable.is_empty() {
-            effects = Err(unmovable.into_iter().take(merger.max_conflict_count).collect());
-        }
         let HeadMerger { ref rows, entry, max_conflict_count, .. } = merger;
         let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
         if effects.is_ok()
@@ -548,15 +503,6 @@ impl Merger<'_> {
         {
             effects = Err(conflicts);
         }
-        if effects.is_ok()
-            && !self.history.uses_guard()
-            && let conflicts = check.find_repeated_increments()?
-            && !conflicts.is_empty()
-        {
-            restore_conflicting_cells(rows, &mut head, &conflicts)?;
-            effects = Err(conflicts);
-        }
-        let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
         if effects.is_ok() && self.request.checks_late_commits {
             let mut conflicts =
                 check.find_redirect_conflicts(base.as_ref().map_or(&[], |it| &it.redirects))?;

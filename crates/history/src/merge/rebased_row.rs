@@ -11,7 +11,7 @@ use super::counter::{add_difference, add_increments};
 use super::row::RowMerger;
 use crate::Result;
 use crate::changeset::read_row;
-use crate::timeline::WriteFilter;
+use crate::timeline::{SkippedCopies, WriteFilter};
 
 /// The number of positions in which the last write to a cell is sought first.
 const MIN_WINDOW_LENGTH: u64 = 16;
@@ -124,13 +124,28 @@ impl RowMerger<'_> {
             let seen_prefix = heads.get_seen_prefix();
             if first_position <= seen_prefix.max(version_position) {
                 let inherited = self.list_inherited(row, at.column.id, seen_prefix)?;
-                return Ok(match self.history.uses_guard() {
-                    true => heads.merge_admitted(Some(base), inherited),
-                    false => heads.merge(Some(base), inherited),
-                });
+                return Ok(heads.merge(Some(base), inherited));
             }
             let window_length = end_position - first_position;
             first_position = first_position.saturating_sub(window_length).max(seen_prefix);
         }
     }
+}
+
+/// Returns whether an incoming commit may delete the key of `row` at an older version, directly or by
+/// restoring a delete.
+pub(super) fn may_delete_older_row(rows: &RowMerger, row: &RowId) -> Result<bool> {
+    let (reader, position) = (rows.reader, rows.reader.branch.end_position);
+    let skipped = &SkippedCopies::None;
+    for &version in rows.branch.versions.keys().filter(|&&version| version < rows.version) {
+        if reader.may_have_delete(version, row, position, skipped)?
+            || !reader
+                .list_row_amendments(version, row.table, &row.key, position, skipped)?
+                .is_empty()
+            || !reader.list_bulk_amendments(version, row.table, position, skipped)?.is_empty()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

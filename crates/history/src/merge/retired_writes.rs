@@ -7,7 +7,7 @@
 use anabranch_table::{MergeRule, Row, RowChange, RowId, SchemaVersion, Snapshot, TableSchema};
 
 use super::cell::{CellHeads, ColumnReference, DecodedWrite};
-use super::reinsert::list_observed_sources;
+use super::inheritance::list_observed_sources;
 use super::row::RowMerger;
 use super::write_check::WriteCheck;
 use crate::base_view::BaseView;

@@ -55,8 +55,7 @@ impl RewoundRows {
     ) -> Result<Option<Self>> {
         let branch = reader.branch;
         let amendments = incoming.commits.iter().flat_map(|accepted| &accepted.commit.amendments);
-        let amendments =
-            amendments.filter(|it| it.kind != AmendmentKind::Confirm || !history.uses_guard());
+        let amendments = amendments.filter(|it| it.kind != AmendmentKind::Confirm);
         let mut amendments = amendments.filter(|it| it.writes.version == version).peekable();
         if version > branch.get_version() || amendments.peek().is_none() {
             return Ok(None);

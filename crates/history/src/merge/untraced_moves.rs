@@ -9,7 +9,7 @@
 use anabranch_table::{ColumnId, RowId, SchemaVersion};
 
 use super::cell::DecodedWrite;
-use super::reinsert::list_observed_sources;
+use super::inheritance::list_observed_sources;
 use super::row::RowMerger;
 use crate::Result;
 use crate::history::get_table;

@@ -71,12 +71,3 @@ impl WriteCheck<'_> {
         })
     }
 }
-
-impl RowMerger<'_> {
-    /// Like [`WriteCheck::are_acknowledged`], and also for a log that a restore has lost. It suits the
-    /// rules that depend on the two commits alone, and on no write since that restore.
-    pub(super) fn share_merged_log(&self, left: &Stamp, right: &Stamp) -> bool {
-        let mut commits = self.entry.list_stamped_commits();
-        commits.any(|(stamp, it)| it.is_header() && stamp.includes(left) && stamp.includes(right))
-    }
-}

@@ -7,7 +7,7 @@ use super::cell::DecodedWrite;
 use crate::base_view::{BaseView, LineageView};
 use crate::stamp::Stamp;
 use crate::timeline::{TimelineReader, WriteFilter};
-use crate::{Branch, History, Result, WriteKind};
+use crate::{Branch, History, Result};
 
 /// Every lookup returns writes in position order.
 #[derive(Clone, Copy)]
@@ -63,30 +63,6 @@ impl WriteReader<'_> {
         let amended = list_amended_writes(self.reader, version, table, key, filter.first_position)?;
         remove_retracted(&mut writes, &amended, has_seen);
         Ok((writes, amended))
-    }
-
-    /// Marks the updates among `amended` that a live insert of `key` at `version` descends from. The
-    /// inserts of resolutions and key updates do not count, because they copy the cells of a row.
-    pub fn mark_replaced_updates(
-        &self,
-        version: SchemaVersion,
-        table: &TableSchema,
-        key: &Key,
-        amended: &mut [AmendedWrite],
-    ) -> Result<()> {
-        let updates = Vec::from_iter(amended.iter_mut().filter(|it| it.column.is_some()));
-        let Some(position) = updates.iter().map(|it| it.target.position).min() else {
-            return Ok(());
-        };
-        let (mut inserts, _) = self.list_live_with_newest_values(version, table, key, position)?;
-        inserts.retain(|it| {
-            it.get_inserted_row().is_some()
-                && matches!(it.write.kind, WriteKind::Edit | WriteKind::LegacyEdit)
-        });
-        for update in updates {
-            update.is_replaced |= inserts.iter().any(|it| it.stamp.descends_from(&update.target));
-        }
-        Ok(())
     }
 
     /// Returns the writes that `filter` selects, retracted or not.

@@ -13,7 +13,7 @@ use super::key_check::{KeyCheck, list_removals};
 use super::target_history::{KeyHistory, TargetWrite};
 use super::violation::{Rule, Violation, Witness};
 use crate::merge::cell::{ColumnReference, DecodedWrite};
-use crate::merge::reinsert::list_observed_sources;
+use crate::merge::inheritance::list_observed_sources;
 use crate::merge::row::RowMerger;
 use crate::stamp::{Stamp, find_heads};
 use crate::{Result, WriteTarget};

@@ -61,30 +61,24 @@ impl RowMerger<'_> {
     ) -> Result<Option<KeyHistory>> {
         let end_position = self.reader.branch.end_position;
         let incoming = history.writes.iter().filter(|it| it.stamp.position >= end_position);
-        // Two reinserts merge only if their authors had the same writes, also before the window.
         let key_writes =
             Vec::from_iter(history.list_key_writes().filter(TargetWrite::is_effective));
-        let mut reinserts = find_heads(key_writes.iter(), |it| it.get_stamp());
-        reinserts.retain(|it| it.write.is_row_removal() && !it.write.is_delete());
-        if reinserts.len() < 2 && !history.has_new_amendments(end_position) {
+        let newest = find_heads(key_writes.iter(), |it| it.get_stamp());
+        // Two reinserts merge only if their authors had the same writes, also before the window.
+        let reinserts =
+            newest.iter().filter(|it| it.write.is_row_removal() && !it.write.is_delete());
+        if reinserts.count() < 2 && !history.has_new_amendments(end_position) {
             return Ok(None);
         }
         let amending = history.amended.iter().flat_map(AmendedWrite::list_commits);
         let changed = history.amended.iter().filter(|it| it.has_changed_since(end_position));
+        // A change of status can expose what the remaining writes to the key did not have.
         let stamps = (incoming.map(|it| &it.stamp))
             .chain(amending.filter(|it| it.position >= end_position))
-            .chain(changed.clone().map(|it| &it.target))
-            .chain(reinserts.iter().map(|it| it.get_stamp()));
+            .chain(changed.map(|it| &it.target))
+            .chain(newest.iter().map(|it| it.get_stamp()));
         let position = find_least_prefix(stamps, end_position);
-        let extended = self.get_writes().read_key_for_guard(key, position)?;
-
-        // A change of status can expose what the later writes to the key did not have.
-        let later = extended.list_key_writes().map(|it| it.get_stamp());
-        let later_position = find_least_prefix(later, position);
-        match changed.count() > 0 && later_position < position {
-            true => self.get_writes().read_key_for_guard(key, later_position).map(Some),
-            false => Ok(Some(extended)),
-        }
+        self.get_writes().read_key_for_guard(key, position).map(Some)
     }
 }
 

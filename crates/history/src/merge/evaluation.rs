@@ -1,4 +1,10 @@
-//! Evaluates one row from the writes that concern it, once the guard has admitted them.
+//! Evaluates one row from the writes that concern it, and passes them to the guard.
+//!
+//! An incoming commit supersedes every write that it saw. So while a row's base is unchanged, only
+//! the cells that incoming commits write are evaluated, against the writes that they did not see.
+//! When an older version changes underneath a row, every write of the row's version is evaluated.
+//! So it is when a write in the log changes its status, unless `rewound` has the row from before that write.
+//! `update` and `rebased_row` reach the same results from fewer writes where they can.
 
 use anabranch_table::{ColumnId, Key, MergeRule, Row, RowId, TableSchema, Value};
 
@@ -6,13 +12,12 @@ use super::amended::{
     AmendedWrite, AmendmentReader, WriteStatus, list_amended_writes, remove_retracted,
 };
 use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
-use super::counter::{add_difference, add_increments, merge_counter};
+use super::counter::{add_difference, add_increments, find_concurrent_counters, merge_counter};
 use super::guard::{DELETE_REASON, KeyHistory, ReadExtent, RowFindings, find_least_prefix};
+use super::inheritance::remove_updates_of_deleted_row;
 use super::key_writes::KeyWrites;
+use super::rebased_row::may_delete_older_row;
 use super::recovery::{has_insert_over_lost_row, list_possibly_replaced_values};
-use super::reinsert::{
-    find_concurrent_counters, may_delete_older_row, remove_updates_of_deleted_row,
-};
 use super::row::{RowMerger, RowOutcome};
 use super::untraced_moves::has_untraced_move;
 use super::update::merge_updates;
@@ -51,7 +56,7 @@ struct EvaluatedWrites<'a> {
 impl RowMerger<'_> {
     /// Returns the merged row with `key`. `current` is the row before the merge, and `is_rebased`
     /// states that older versions may have changed underneath it.
-    pub(super) fn merge_guarded_row(
+    pub(super) fn merge_row(
         &self,
         base: &BaseView,
         key: &Key,
@@ -378,7 +383,7 @@ impl RowEvaluation<'_> {
     ) -> Option<Value> {
         let grafts = &self.rows.reader.recovery_grafts;
         let replaced = list_possibly_replaced_values(grafts, writes, heads.at, (base, &inherited));
-        heads.merge_admitted(base, inherited).filter(|value| !replaced.contains(value))
+        heads.merge(base, inherited).filter(|value| !replaced.contains(value))
     }
 
     fn report_key_conflict(&self, reason: &str) -> RowOutcome {

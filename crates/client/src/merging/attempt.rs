@@ -45,13 +45,7 @@ impl Merging<'_> {
                 Ok(result) => return Ok(result),
                 // The branch learns of a retirement when it is widened to that version.
                 Err(Error::History(HistoryError::RetiredVersion(version)))
-                    if self.resolutions[0].remove_retired_confirmations(version) =>
-                {
-                    continue;
-                }
-                Err(Error::History(HistoryError::RetiredVersion(version)))
-                    if version >= self.oldest_live_version
-                        && self.update.get_history().uses_guard() =>
+                    if version >= self.oldest_live_version =>
                 {
                     self.oldest_live_version = SchemaVersion(version.0 + 1);
                     self.drafts.clone_from(&self.resumed_drafts);
@@ -122,7 +116,6 @@ impl Merging<'_> {
             let merger = StageMerger {
                 update: self.update,
                 connections: self.connections,
-                resolutions: &self.resolutions,
                 drafts: &self.drafts,
                 signature: &self.signature,
                 lists_all_conflicts: self.lists_all_conflicts,
@@ -147,7 +140,7 @@ impl Merging<'_> {
                     continue;
                 }
             }
-            let mut stop = match result? {
+            let stop = match result? {
                 Ok((workspace, report)) => {
                     **self.update = workspace;
                     self.update.state.stopped_merge = None;
@@ -155,9 +148,6 @@ impl Merging<'_> {
                 }
                 Err(stop) => stop,
             };
-            if let Some(resolution) = stop.extended_resolution.take() {
-                self.resolutions[stop.stage] = resolution;
-            }
             self.remove_reproduced_refusals(&stop);
             if !self.decide_automatically(&stop)? {
                 return Ok(Attempt::Stopped(stop));

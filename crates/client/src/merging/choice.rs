@@ -15,9 +15,6 @@ use crate::{Error, Result};
 impl Merging<'_> {
     /// Decides the conflicts of `stop` that need no choice. Returns whether there were any.
     pub(super) fn decide_automatically(&mut self, stop: &Stop) -> Result<bool> {
-        if !self.update.get_history().uses_guard() {
-            return self.decide_legacy_conflicts(stop);
-        }
         let history = self.update.get_history().clone();
         let merge = stop.to_merge(&history);
         let is_accepted =
@@ -54,9 +51,6 @@ impl Merging<'_> {
 
     /// Returns the origin of each conflict of `stop`, which `winner` is about to win.
     pub(super) fn list_origins(&self, stop: &Stop, winner: Side) -> Result<Vec<ConflictOrigin>> {
-        if !self.update.get_history().uses_guard() {
-            return self.list_legacy_origins(stop, winner);
-        }
         let merge = stop.to_merge(self.update.get_history());
         Ok(self.drafts[stop.stage].resolution.list_origins(&merge, &stop.conflicts, winner)?)
     }
@@ -69,9 +63,6 @@ impl Merging<'_> {
         conflicts: &[Conflict],
         winner: Side,
     ) -> Result<()> {
-        if !self.update.get_history().uses_guard() {
-            return self.choose_legacy_side(stop, conflicts, winner);
-        }
         match conflicts.first() {
             Some(first) if self.add_choice(stop, conflicts, winner, false)? == 0 => {
                 Err(self.refuse_side(first))
@@ -87,9 +78,6 @@ impl Merging<'_> {
         winner: Side,
         is_first: bool,
     ) -> Result<usize> {
-        if !self.update.get_history().uses_guard() {
-            return self.choose_legacy_unattended(stop, winner, is_first);
-        }
         // Another conflict had hidden that a migration would lose these rows.
         let conflicts = stop.conflicts.iter();
         let conflicts = conflicts.filter(|it| is_first || !stop.accepts_consequences(it, winner));

@@ -6,7 +6,7 @@
 mod attempt;
 mod choice;
 mod draft;
-mod legacy;
+mod older_formats;
 mod repeated;
 mod report;
 mod resolve;
@@ -18,12 +18,11 @@ mod widening;
 mod write_listing;
 
 use std::cell::OnceCell;
-use std::collections::HashSet;
 
 pub(crate) use self::resolve::{resolve_conflicts, resolve_with_sql};
-use anabranch_base::{ErrorCode, HASH_LENGTH};
+use anabranch_base::ErrorCode;
 pub use anabranch_history::Side;
-use anabranch_history::{CommitId, Conflict, Resolution};
+use anabranch_history::{CommitId, Conflict};
 use anabranch_store::ChunkHash;
 use anabranch_table::SchemaVersion;
 use serde::{Deserialize, Serialize};
@@ -102,7 +101,6 @@ pub(crate) struct Merging<'a> {
     update: &'a mut Update,
     connections: &'a ConnectionCache,
     source: MergeSource,
-    resolutions: [Resolution; STAGE_COUNT],
     drafts: [Draft; STAGE_COUNT],
     /// `drafts` before this command.
     resumed_drafts: [Draft; STAGE_COUNT],
@@ -118,8 +116,6 @@ pub(crate) struct Merging<'a> {
     lists_all_conflicts: bool,
     fetches_history: bool,
     accepts_consequences: bool,
-    /// The hash of each choice that this command has applied, with the resolutions before it.
-    applied_choices: HashSet<[u8; HASH_LENGTH]>,
 }
 
 impl<'a> Merging<'a> {
@@ -133,7 +129,6 @@ impl<'a> Merging<'a> {
             update,
             connections,
             source,
-            resolutions: Default::default(),
             drafts: Default::default(),
             resumed_drafts: Default::default(),
             has_discarded_choices: false,
@@ -145,7 +140,6 @@ impl<'a> Merging<'a> {
             lists_all_conflicts: false,
             fetches_history: true,
             accepts_consequences: false,
-            applied_choices: HashSet::new(),
         }
     }
 
@@ -181,10 +175,8 @@ impl<'a> Merging<'a> {
         merging.drafts[..kept_count].clone_from_slice(&stopped.drafts[..kept_count]);
         merging.resumed_drafts = merging.drafts.clone();
         merging.has_discarded_choices = stopped.drafts[kept_count..].iter().any(Draft::has_choice)
-            || ((merging.update.get_history().uses_guard() || !is_current)
-                && !stopped.resolutions.iter().all(Resolution::is_empty));
+            || stopped.has_discarded_choices;
         if is_current {
-            merging.resolutions = stopped.resolutions;
             merging.signature = stopped.signature.unwrap_or(merging.signature);
         }
         Ok((merging, stopped.reports))
@@ -229,12 +221,11 @@ impl<'a> Merging<'a> {
             MergeSource::Remote { mirror, .. } => (Vec::new(), vec![*mirror]),
             MergeSource::Branch { state, .. } => (vec![state.head], state.pins.clone()),
         };
-        let is_signature_used = !self.resolutions[1..].iter().all(Resolution::is_empty)
-            || !self.drafts[1..].iter().all(Draft::is_empty);
+        let is_signature_used = !self.drafts[1..].iter().all(Draft::is_empty);
         let stopped = StoppedMerge {
             source: self.source.clone(),
-            resolutions: self.resolutions.clone(),
             drafts: self.drafts.clone(),
+            has_discarded_choices: false,
             head_tip: self.update.get_head().get_tip(),
             signature: is_signature_used.then(|| self.signature.clone()),
             resolved_objects: (self.update.state.branch.head, self.update.state.working_set),

@@ -131,10 +131,8 @@ impl Merging<'_> {
     /// Decides and returns the listed conflicts of `stop`, and those that depend on earlier choices.
     fn choose_listed(&mut self, stop: &Stop, selection: &Selection) -> Result<Vec<Conflict>> {
         let (history, side, mut chosen) = (self.update.get_history(), selection.side, Vec::new());
-        let mut named = Vec::new();
         for (conflict, origin) in stop.conflicts.iter().zip(self.list_origins(stop, side)?) {
             let is_listed = selection.listed.contains(history, stop, conflict)?;
-            named.extend(is_listed.then_some(conflict));
             if (origin == ConflictOrigin::Dependency && !stop.accepts_consequences(conflict, side))
                 || is_listed
             {
@@ -142,7 +140,7 @@ impl Merging<'_> {
             }
         }
         self.choose_side(stop, &chosen, side)?;
-        self.record_named_conflicts(stop, named).map(|()| chosen)
+        Ok(chosen)
     }
 
     /// Decides and returns the listed conflicts of `stop` that have one of the requested rows.
@@ -161,7 +159,7 @@ impl Merging<'_> {
             }
         }
         self.choose_side(stop, &chosen, selection.side)?;
-        self.record_named_conflicts(stop, &chosen).map(|()| chosen)
+        Ok(chosen)
     }
 
     /// Decides and returns those of the `earlier` conflicts that `stop` still has, if `side` can win them.
@@ -178,7 +176,6 @@ impl Merging<'_> {
             .iter()
             .filter(|it| earlier.contains(&(it.version, &it.rows, &it.message)));
         let remaining: Vec<_> = remaining.cloned().collect();
-        self.require_new_choice(stop, &remaining)?;
         match self.choose_side(stop, &remaining, side) {
             Err(error) if error.get_code() == ErrorCode::Conflict => Ok(Vec::new()),
             result => result.map(|()| remaining),

@@ -30,9 +30,6 @@ use crate::{Error, Result};
 impl Merging<'_> {
     /// Adds the writes of `sql` to the resolution, and returns the number of conflicts that they concern.
     pub(super) fn apply_sql(&mut self, stop: &Stop, sql: &str) -> Result<usize> {
-        if !self.update.get_history().uses_guard() {
-            return self.apply_legacy_sql(stop, sql);
-        }
         let (history, version) = (self.update.get_history(), stop.get_version());
         let oldest_live_version = self.get_oldest_live_version(stop);
         let merge = ConflictedMerge { oldest_live_version, ..stop.to_merge(history) };

@@ -22,7 +22,6 @@ use crate::connections::ConnectionCache;
 use crate::merging::widen_branch;
 use crate::pending::{PendingCommit, find_tips, list_pending_commits};
 use crate::storage::{BranchState, CloneStorage, Update, Workspace};
-use crate::uncommitted::stash_earlier_deletes;
 use crate::{Error, Result, VersionError};
 
 /// What a reset does with the rows.
@@ -317,7 +316,6 @@ fn keep_changes(
     update.add_pins(old.state.branch.pins.iter().copied())?;
     let rows = old.get_snapshot()?;
     update.edit_working_set().replaced_commits.extend(&old.get_working_set().replaced_commits);
-    stash_earlier_deletes(&factory, update, &rows)?;
     update.set_snapshot(&rows, &old.get_working_set().reads)
 }
 

@@ -1,6 +1,5 @@
 //! One SQL transaction over a workspace.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
@@ -21,9 +20,7 @@ use super::moved_rows::MovedRows;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneLock, CloneStorage, Update, Workspace};
-use crate::uncommitted::{
-    CounterResets, cancel_undone_writes, record_imported_reinserts, stash_earlier_deletes,
-};
+use crate::uncommitted::cancel_undone_writes;
 use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
 /// The number of changed rows that are checked or applied together.
@@ -40,7 +37,6 @@ pub(crate) struct OpenTransaction {
     /// Large statements write chunks before the transaction ends.
     guards: Vec<WriteGuard>,
     savepoints: Vec<Savepoint>,
-    counter_resets: CounterResets,
     /// Ends a wait for the clone's lock.
     interrupt: InterruptHandle,
     /// What `start` has gained since the transaction began, if it has read some of those rows before.
@@ -61,7 +57,6 @@ struct Savepoint {
     snapshot: Snapshot,
     reads: ReadLog,
     unchanged_row_count: usize,
-    counter_resets: Range<usize>,
 }
 
 impl OpenTransaction {
@@ -99,7 +94,6 @@ impl OpenTransaction {
             update: None,
             guards: Vec::new(),
             savepoints: Vec::new(),
-            counter_resets: CounterResets::default(),
             interrupt: InterruptHandle::default(),
             concurrent_changes: None,
             applied_calls: Vec::new(),
@@ -181,8 +175,7 @@ impl OpenTransaction {
     pub fn finish_write(&mut self, before: Snapshot) -> Result<()> {
         let (nodes, after) = (self.start.stores.get_nodes(), &self.rows.snapshot);
         let result = (self.concurrent_changes.as_ref())
-            .map_or(Ok(()), |changes| changes.check_references(nodes, &before, after))
-            .and_then(|()| self.counter_resets.record_statement(&self.start, &before, after));
+            .map_or(Ok(()), |changes| changes.check_references(nodes, &before, after));
         result.inspect_err(|_| self.rows.snapshot = before)
     }
 
@@ -219,7 +212,6 @@ impl OpenTransaction {
         let result = change(&mut workspace)?;
         (self.rows.snapshot, self.rows.reads) = (workspace.get_snapshot()?, ReadLog::default());
         self.start = Arc::new(workspace);
-        self.counter_resets.mark_applied();
         Ok(result)
     }
 
@@ -255,16 +247,9 @@ impl OpenTransaction {
         let mut workspace = Workspace::clone(&self.start);
         if self.is_changed()? {
             let factory = CommitFactory::new(self.storage.get_options());
-            let uses_guard = workspace.get_history().uses_guard();
-            if !uses_guard {
-                stash_earlier_deletes(&factory, &mut workspace, &self.rows.snapshot)?;
-            }
             workspace.set_snapshot(&self.rows.snapshot, &self.rows.reads)?;
             workspace.state.deleted_parents.append_deletes(&self.rows.reads.deleted_parents);
             cancel_undone_writes(&factory, &mut workspace, &self.start.get_snapshot()?)?;
-            if !uses_guard {
-                self.counter_resets.stash_deletes(&factory, &mut workspace)?;
-            }
         }
         Ok(workspace)
     }
@@ -374,14 +359,12 @@ impl OpenTransaction {
     pub fn add_savepoint(&mut self, name: &str) {
         let (start, snapshot, reads) =
             (Arc::clone(&self.start), self.rows.snapshot.clone(), self.rows.reads.clone());
-        let counter_resets = self.counter_resets.get_range();
         self.savepoints.push(Savepoint {
             name: name.to_owned(),
             start,
             snapshot,
             reads,
             unchanged_row_count: self.list_unchanged_rows().len(),
-            counter_resets,
         });
     }
 
@@ -399,12 +382,10 @@ impl OpenTransaction {
     pub fn roll_back_to(&mut self, name: &str) -> Result<()> {
         let index = self.find_savepoint(name)?;
         self.savepoints.truncate(index + 1);
-        let Savepoint { start, snapshot, reads, counter_resets, unchanged_row_count, .. } =
-            &self.savepoints[index];
+        let Savepoint { start, snapshot, reads, unchanged_row_count, .. } = &self.savepoints[index];
         if let Some(unchanged) = &mut self.rows.unchanged_rows {
             unchanged.rows.truncate(*unchanged_row_count);
         }
-        self.counter_resets.roll_back_to(counter_resets);
         self.rows.replace_rows(start.get_snapshot()?, snapshot.clone(), reads.clone());
         self.start = Arc::clone(start);
         Ok(())
@@ -507,7 +488,6 @@ pub(crate) fn edit_rows<T>(
     let context = transaction.start.get_history().get_context().clone();
     let result = edit(&context, &mut transaction.rows)?;
     transaction.record_inserts_at_former_keys()?;
-    record_imported_reinserts(&transaction.start, &mut transaction.rows)?;
     transaction.commit().map(|()| result)
 }
 

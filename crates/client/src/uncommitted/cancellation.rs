@@ -74,7 +74,7 @@ fn splits_operation(workspace: &Workspace, retractions: &Retractions) -> Result<
     let (history, branch) = (workspace.get_history(), workspace.get_clean_branch());
     let ids: HashSet<_> = retractions.keys().map(|(_, id)| *id).collect();
     let commits = workspace.get_working_set().get_stashed_commits().iter();
-    for commit in commits.filter(|commit| history.uses_guard() && ids.contains(&commit.id())) {
+    for commit in commits.filter(|commit| ids.contains(&commit.id())) {
         let is_retracted = |WriteTarget { version, row, column }: &WriteTarget| {
             let write = retractions.get(&(*version, commit.id())).and_then(|it| it.get(row));
             write.is_some_and(|write| write.list_amendable_parts().contains(column))
@@ -160,7 +160,7 @@ fn add_retractions(
             let Some(mut write) = write else { continue };
             if let UndoneChange::Update(columns) = change {
                 // The update of a reused key is one write, which its cells alone do not undo.
-                let is_whole = history.uses_guard() && write.is_structural();
+                let is_whole = write.is_structural();
                 let (RowDelta::Update(cells), false) = (&mut write.delta, is_whole) else {
                     return Ok(());
                 };
@@ -171,9 +171,6 @@ fn add_retractions(
             }
             let is_oldest =
                 matches!((change, &write.delta), (UndoneChange::Insert, RowDelta::Insert(_)));
-            if !history.uses_guard() {
-                write = RowWrite::from_delta(row.key.clone(), write.delta);
-            }
             let parts = write.list_amendable_parts();
             if let Some(metadata) = &mut write.metadata {
                 metadata.parents.clear();

@@ -4,14 +4,10 @@
 //! would lose a part of its meaning.
 
 mod cancellation;
-mod counter_reset;
 mod plain_edits;
-mod reinserted_rows;
 
 pub(crate) use cancellation::{cancel_undone_writes, drop_retracted_commits};
-pub(crate) use counter_reset::{CounterResets, stash_earlier_deletes};
 pub(crate) use plain_edits::{are_plain_edits, count_stashed_commits};
-pub(crate) use reinserted_rows::record_imported_reinserts;
 
 use anabranch_history::CommitKind;
 

@@ -5,7 +5,6 @@ use std::collections::HashSet;
 use anabranch_history::{Branch, Changeset, Commit, CommitKind, History, RowDelta, TableWrites};
 use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, Snapshot, TableSchema};
 
-use super::counter_reset::has_reset_in_commit;
 use crate::Result;
 
 /// Updated cells, and with `None` the inserted and deleted rows.
@@ -27,24 +26,19 @@ pub(crate) fn count_stashed_commits(
     commits: &[Commit],
 ) -> Result<usize> {
     let rows = history.get_head(head)?;
-    let (mut count, mut plain_ids, mut written) = (0, HashSet::new(), WrittenParts::new());
+    let (mut count, mut written) = (0, WrittenParts::new());
     for (index, commit) in commits.iter().enumerate() {
         let is_plain = commit.kind == CommitKind::Stashed
-            && commit
-                .amendments
-                .iter()
-                .all(|it| !history.uses_guard() && plain_ids.contains(&it.target))
+            && commit.amendments.is_empty()
             && commit.accepted_consequences.is_empty()
             && !has_migrated_write(history, head, commit)?
-            && (index == 0 || !has_reset_in_commit(history, &rows, commit)?)
             && !has_absorbed_write(history, &rows, commit, &written)?;
         for (row, write) in commit.changesets.iter().flat_map(Changeset::list_row_writes) {
             written
                 .extend(write.delta.list_amendable_parts().into_iter().map(|it| (row.clone(), it)));
         }
-        plain_ids.insert(commit.id());
         if !is_plain {
-            (count, plain_ids) = (index + 1, HashSet::new());
+            count = index + 1;
         }
     }
     Ok(count)

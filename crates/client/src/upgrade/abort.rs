@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Amendment, AmendmentKind, Branch, Commit, CommitContent, CommitId, CommitKind, Conflict,
-    ConflictKind, Conflicted, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Resolution,
+    Amendment, AmendmentKind, Assignment, Branch, Commit, CommitContent, CommitId, CommitKind,
+    Conflict, ConflictKind, Conflicted, HistoryError, LogTimeline, MergeOutcome, MergeRequest,
     SeparationOptions, Side,
 };
 use anabranch_mirror::{MissingHistory, RunCache, find_upgrades};
@@ -383,22 +383,28 @@ fn confirm_deletes(
     let (history, version) = (old.get_history(), SchemaVersion(old.get_version().0 - 1));
     let is_selected = |it: &&Conflict| it.kind == ConflictKind::Existence && it.version == version;
     let rows = conflicted.conflicts.iter().filter(is_selected).flat_map(|it| &it.rows).collect();
-    let (old_rows, mut resolution) = (history.get_head(old.get_head())?, Resolution::default());
+    let (old_rows, mut deletes) = (history.get_head(old.get_head())?, Vec::new());
     for group in groups.iter().filter(|it| !it.is_skipped && it.has_version(old.get_version())) {
         for row in group.select_written_rows(history, &rows)? {
             if !old_rows.get_rows_tree(row.table).contains_key(history.get_nodes(), &row.key)? {
-                resolution.writes.set_row(history, branch, version, &row, None, None)?;
+                deletes.push(Assignment {
+                    row,
+                    cells: None,
+                    column_indexes: None,
+                    is_provisional: false,
+                });
             }
         }
     }
-    let header = CommitContent {
+    let content = CommitContent {
+        changesets: vec![history.record_assignments(branch, version, &deletes)?],
         kind: CommitKind::Regular,
         message: "Confirm the replayed deletes".to_owned(),
         schema_version: version,
         chain_hash: old.get_head().get_version_info(version).unwrap_or_default().chain_hash,
         ..header.clone()
     };
-    Ok((!resolution.is_empty()).then(|| resolution.to_commit_content(header)))
+    Ok((!deletes.is_empty()).then_some(content))
 }
 
 /// Returns a branch at the aborted version that has `new`, the original `commits` and their

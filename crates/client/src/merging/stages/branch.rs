@@ -8,7 +8,6 @@ use std::collections::HashSet;
 
 use anabranch_history::{Branch, CommitKind, Parent, Side};
 use anabranch_mirror::{Downloader, MissingHistory};
-use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
 
@@ -70,8 +69,6 @@ pub(super) fn merge_branch(
         commits: &commits,
         upgrades: &[],
         incoming: (Side::Theirs, &source),
-        // Most clones have the rows of the default branch, local or remote.
-        keeps_incoming_keys: name.rsplit('/').next() == Some(DEFAULT_BRANCH),
         refusals: &[],
         kind: CommitKind::Regular,
         message: format!("Merge {name}"),

@@ -3,8 +3,6 @@
 //! changes commits nothing.
 
 mod branch;
-mod legacy;
-mod legacy_parts;
 mod push_parts;
 mod remote;
 mod source_log;
@@ -12,8 +10,7 @@ mod uncommitted;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Branch, Commit, CommitKind, Conflict, History, LogTimeline, MergeRequest, Parent, Resolution,
-    Upgrade,
+    Branch, Commit, CommitKind, Conflict, History, LogTimeline, MergeRequest, Parent, Upgrade,
 };
 use anabranch_table::SchemaVersion;
 
@@ -48,8 +45,6 @@ struct Stage<'a> {
     upgrades: &'a [Upgrade],
     /// The side that `commits` belong to, and its branch.
     incoming: (Side, &'a Branch),
-    /// Whether the rows of that side keep their content keys in a collision.
-    keeps_incoming_keys: bool,
     /// Conflicts that only the remote can find.
     refusals: &'a [Conflict],
     /// The kind and the message of the commit that holds the stage's resolution.
@@ -75,7 +70,6 @@ type OrStop<T> = std::result::Result<T, Box<Stop>>;
 pub(super) struct StageMerger<'a> {
     pub update: &'a Update,
     pub connections: &'a ConnectionCache,
-    pub resolutions: &'a [Resolution; STAGE_COUNT],
     pub drafts: &'a [Draft; STAGE_COUNT],
     pub signature: &'a Signature,
     pub lists_all_conflicts: bool,
@@ -116,16 +110,8 @@ impl StageMerger<'_> {
         Ok(result.map(|()| (new, report)))
     }
 
-    /// Returns whether the stage with `index` has a resolution.
-    fn has_resolution(&self, index: usize) -> bool {
-        !self.drafts[index].is_empty() || !self.resolutions[index].is_empty()
-    }
-
     fn merge_stage(&self, stage: &Stage) -> Result<OrStop<StageResult>> {
         let (history, head) = (self.update.get_history(), self.update.get_head());
-        if !history.uses_guard() {
-            return self.merge_legacy_stage(stage);
-        }
         let timeline = LogTimeline::for_commits(stage.commits);
         let is_source_kept = stage.incoming.0 == Side::Theirs;
         let incoming = list_deliverable_commits(
@@ -187,11 +173,6 @@ impl StageMerger<'_> {
                 conflicted: branch,
                 incoming_side: stage.incoming.0,
                 incoming_branch: stage.incoming.1.clone(),
-                is_side_effect: false,
-                extended_resolution: None,
-                separating_commits: Vec::new(),
-                has_unmerged_writes: false,
-                has_shared_commits: false,
             })));
         }
         if has_resolution

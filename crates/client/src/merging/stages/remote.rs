@@ -38,7 +38,6 @@ pub(super) fn merge_into_mirror(
         commits: &commits,
         upgrades: &upgrades,
         incoming: (Side::Ours, head),
-        keeps_incoming_keys: false,
         refusals,
         kind: CommitKind::Regular,
         message: "Resolve conflicts with the remote".to_owned(),

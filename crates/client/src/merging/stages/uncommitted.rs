@@ -19,7 +19,6 @@ pub(super) fn merge_uncommitted(merger: &StageMerger, new: &mut Workspace) -> Re
         commits,
         upgrades: &[],
         incoming: (Side::Ours, ours),
-        keeps_incoming_keys: false,
         refusals: &[],
         kind: CommitKind::Stashed,
         message: String::new(),
@@ -37,7 +36,7 @@ pub(super) fn merge_uncommitted(merger: &StageMerger, new: &mut Workspace) -> Re
         let parents = new.state.branch.list_parents();
         let stage = create_stage(1, &head, parents, &stashed.commits, &stashed.branch);
         // The edits can remove a conflict of the stashed changes, so the two are resolved together.
-        let is_separate = edits.is_none() || !merger.has_resolution(1);
+        let is_separate = edits.is_none() || merger.drafts[1].is_empty();
         match (is_separate.then(|| merger.merge_stage(&stage)).transpose()?, &edits) {
             (Some(Ok(result)), _) => new.set_stashed_commits(result.commits, result.branch),
             (Some(Err(stop)), None) => return Ok(Err(stop)),
@@ -66,7 +65,7 @@ pub(super) fn merge_uncommitted(merger: &StageMerger, new: &mut Workspace) -> Re
         Ok(result) => {
             new.set_synced_rows(&old.get_history().get_head(&result.branch)?)?;
             // A resolution that writes the remote's value changes no row, but is still a write.
-            if merger.has_resolution(2)
+            if !merger.drafts[2].is_empty()
                 || !are_plain_edits(old.get_history(), &clean, &result.commits)?
             {
                 let stashed = new.get_working_set().get_stashed_commits().to_vec();

@@ -69,6 +69,12 @@ impl Choice<'_> {
             causes.losing.sort_by_key(|target| target.column.is_none());
             causes.losing.pop();
         }
+        for target in &causes.losing {
+            // Trials find the increments that must lose.
+            if self.sides.read_target(target)?.is_sum() {
+                return Ok(Causes { losing: Vec::new(), ..causes });
+            }
+        }
         Ok(causes)
     }
 

@@ -23,7 +23,7 @@ pub enum ConflictOrigin {
     /// The same winner completes its choice: the losing writes build on a discarded write.
     Dependency,
     /// The winner would discard writes that no conflict between the sides names: the resolution has
-    /// caused the conflict, only a search finds its cause, or the cause has no recorded operation.
+    /// caused the conflict, only a search finds its cause, or the cause takes unrelated writes along.
     SideEffect,
 }
 
@@ -220,37 +220,40 @@ impl Choice<'_> {
         if decision.needs_search {
             return Ok(ConflictOrigin::SideEffect);
         }
-        let (mut discarded, mut has_winning_write) = (Vec::new(), false);
+        let (loser, mut discarded, mut is_caused) = (self.get_loser(), Vec::new(), false);
         for target in &decision.targets {
-            let restore = resolution.restores.get(target);
-            if let Some(restore) = restore.filter(|it| it.loser == Some(self.get_loser())) {
-                let history = sides.read_target(target)?;
-                let stamps = sides.list_exclusive(self.get_loser(), &history).into_iter();
-                discarded.extend(stamps.filter(|stamp| restore.is_discarded(stamp)).cloned());
-            }
+            let Some(restore) =
+                resolution.restores.get(target).filter(|it| it.loser == Some(loser))
+            else {
+                continue;
+            };
+            let history = sides.read_target(target)?;
+            is_caused = true;
+            // A row that has lost a key change still exists, and no conflict has named this key.
+            let has_moved_row = !resolution.contains(target.version, &target.row)
+                && history.list_writes().any(|it| {
+                    it.is_key_change() && !it.is_delete() && restore.is_discarded(&it.stamp)
+                });
+            let stamps = sides.list_exclusive(loser, &history).into_iter();
+            discarded
+                .extend(stamps.filter(|it| restore.is_discarded(it) && !has_moved_row).cloned());
         }
-        let mut is_dependent = false;
-        for discard in &decision.discards {
-            if resolution
-                .collect_operation(sides, self.get_loser(), &discard.target)?
-                .is_conservative
-            {
+        // The removal of a parent is a decision of its own, unless its commit removed the child too.
+        let needs_discarded_write = |stamp: &&Stamp| match decision.parent_action {
+            Some(_) => discarded.iter().any(|it| it.id == stamp.id),
+            None => discarded.iter().any(|it| stamp.includes(it)),
+        };
+        let mut is_dependent = !decision.discards.is_empty();
+        for Discard { target, .. } in &decision.discards {
+            if resolution.collect_operation(sides, loser, target)?.has_unrelated_writes {
                 return Ok(ConflictOrigin::SideEffect);
             }
-            let history = sides.read_target(&discard.target)?;
-            let losing = resolution.list_losing(sides, self.get_loser(), &discard.target, &history);
-            // The removal of a parent is a decision of its own, unless its commit removed the child too.
-            let needs_write = |it: &Stamp, other: &Stamp| match decision.parent_action {
-                Some(_) => it.id == other.id,
-                None => it.includes(other),
-            };
-            is_dependent |=
-                losing.iter().any(|it| discarded.iter().any(|other| needs_write(it, other)));
-        }
-        if discarded.is_empty() {
-            return Ok(ConflictOrigin::Sides);
+            let history = sides.read_target(target)?;
+            let losing = resolution.list_losing(sides, loser, target, &history);
+            is_dependent &= losing.iter().all(needs_discarded_write);
         }
         match decision.parent_action.filter(|_| !is_dependent) {
+            _ if !is_caused => return Ok(ConflictOrigin::Sides),
             // That removal would have left the child in its table.
             Some(ForeignKeyAction::SetNull | ForeignKeyAction::SetDefault) => {
                 return Ok(ConflictOrigin::SideEffect);
@@ -258,6 +261,7 @@ impl Choice<'_> {
             Some(_) => return Ok(ConflictOrigin::Sides),
             None => {}
         }
+        let mut has_winning_write = false;
         for target in decision.targets.iter().filter(|it| sides.is_amendable(it.version)) {
             has_winning_write |=
                 !sides.list_exclusive(winner, &sides.read_target(target)?).is_empty();

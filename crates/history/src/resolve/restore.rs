@@ -156,8 +156,8 @@ impl From<WriteTarget> for Discard {
 pub(super) struct DiscardedOperation {
     /// The losing commits of each target.
     pub targets: BTreeMap<WriteTarget, Vec<CommitId>>,
-    /// Whether a commit has recorded no operations, so that unrelated writes may be included.
-    pub is_conservative: bool,
+    /// Whether a commit has recorded no operations, or another commit has written one of the further keys.
+    pub has_unrelated_writes: bool,
 }
 
 impl Resolution {
@@ -198,6 +198,7 @@ impl Resolution {
     ) -> Result<DiscardedOperation> {
         let mut result = DiscardedOperation::default();
         let (mut pending, mut visited) = (vec![first.clone()], HashSet::new());
+        let mut first_commits = HashSet::new();
         while let Some(target) = pending.pop() {
             if result.targets.contains_key(&target) {
                 continue;
@@ -219,11 +220,20 @@ impl Resolution {
             let amended =
                 history.list_amended().filter(|it| it.get_amendments().iter().any(has_lost));
             let stamps = losing.iter().copied().chain(amended.map(|it| &it.target));
+            if target == *first {
+                first_commits.extend(stamps.clone().map(|stamp| stamp.id));
+            } else if target.column.is_none() {
+                let mut writes = history.list_effective(|it| !sides.is_resolving(it)).into_iter();
+                result.has_unrelated_writes |= writes.any(|it| {
+                    sides.find_side(&it.stamp) == Some(loser)
+                        && !first_commits.contains(&it.stamp.id)
+                });
+            }
             for stamp in stamps.filter(|stamp| !singles.contains(&stamp.position)) {
                 if let Some(operation) = sides.find_operation(stamp, &target)?
                     && visited.insert((stamp.id, operation.targets[0].clone()))
                 {
-                    result.is_conservative |= !operation.is_recorded;
+                    result.has_unrelated_writes |= !operation.is_recorded;
                     pending.extend(operation.targets.iter().cloned());
                 }
             }

@@ -258,7 +258,13 @@ impl Choice<'_> {
             Some(ForeignKeyAction::SetNull | ForeignKeyAction::SetDefault) => {
                 return Ok(ConflictOrigin::SideEffect);
             }
-            Some(_) => return Ok(ConflictOrigin::Sides),
+            // It would have conflicted with the write for which a child has returned.
+            Some(_)
+                if decision.targets.iter().any(|it| resolution.contains(it.version, &it.row)) =>
+            {
+                return Ok(ConflictOrigin::Sides);
+            }
+            Some(_) => return Ok(ConflictOrigin::SideEffect),
             None => {}
         }
         let mut has_winning_write = false;

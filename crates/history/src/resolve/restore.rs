@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use anabranch_table::RowId;
+use anabranch_table::{Column, RowId, Value};
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 
 use super::sides::Sides;
@@ -156,7 +156,8 @@ impl From<WriteTarget> for Discard {
 pub(super) struct DiscardedOperation {
     /// The losing commits of each target.
     pub targets: BTreeMap<WriteTarget, Vec<CommitId>>,
-    /// Whether a commit has recorded no operations, or another commit has written one of the further keys.
+    /// Whether a commit has recorded no operations, a key change has also edited its row, or another
+    /// commit has written one of the further keys.
     pub has_unrelated_writes: bool,
 }
 
@@ -222,12 +223,12 @@ impl Resolution {
             let stamps = losing.iter().copied().chain(amended.map(|it| &it.target));
             if target == *first {
                 first_commits.extend(stamps.clone().map(|stamp| stamp.id));
-            } else if target.column.is_none() {
-                let mut writes = history.list_effective(|it| !sides.is_resolving(it)).into_iter();
-                result.has_unrelated_writes |= writes.any(|it| {
-                    sides.find_side(&it.stamp) == Some(loser)
-                        && !first_commits.contains(&it.stamp.id)
-                });
+            }
+            let keys =
+                history.list_effective(|it| target.column.is_none() && !sides.is_resolving(it));
+            for write in keys.into_iter().filter(|it| sides.find_side(&it.stamp) == Some(loser)) {
+                result.has_unrelated_writes |= !first_commits.contains(&write.stamp.id)
+                    || has_edited_cells(sides, &target, write)?;
             }
             for stamp in stamps.filter(|stamp| !singles.contains(&stamp.position)) {
                 if let Some(operation) = sides.find_operation(stamp, &target)?
@@ -350,6 +351,30 @@ impl Resolution {
         }
         Ok(())
     }
+}
+
+/// Returns whether `write` has brought a row to `key`, and its commit has also changed a cell of that row
+/// other than a key or a reference. The commit stores both as one write.
+fn has_edited_cells(sides: &Sides, key: &WriteTarget, write: &DecodedWrite) -> Result<bool> {
+    let Some((former_key, row)) = write.get_former_key().zip(write.get_inserted_row()) else {
+        return Ok(false);
+    };
+    let schema = sides.merge.history.get_schema(sides.merge.merged, key.version)?;
+    let table = schema.require_table(key.row.table)?;
+    let former =
+        sides.read_key(key.version, &RowId { table: table.id, key: former_key.clone() })?;
+    let Some(removal) = former.writes.iter().find(|it| it.stamp.id == write.stamp.id) else {
+        return Ok(false);
+    };
+    let inverse = removal.write.delta.clone().invert();
+    let before =
+        inverse.apply(table, former_key, removal.get_inserted_row().or(Some(row)).cloned())?;
+    let is_edited = |(column, before, after): (&Column, &Value, &Value)| {
+        before != after
+            && !table.primary_key.contains(&column.id)
+            && table.foreign_keys.iter().all(|it| !it.columns.contains(&column.id))
+    };
+    Ok(before.is_some_and(|before| izip!(&table.columns, &before, row).any(is_edited)))
 }
 
 /// Returns whether one of the merge's parts has changed the status of a write that our side has.

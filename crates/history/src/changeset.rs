@@ -412,15 +412,6 @@ impl RowDelta {
         }
     }
 
-    /// Returns each of [`Self::list_amendable_parts`] with the delta of that part alone.
-    pub(crate) fn split(&self) -> Vec<(Option<ColumnId>, Self)> {
-        let split_cell = |cell: &CellChange| (Some(cell.column), Self::Update(vec![cell.clone()]));
-        match self {
-            Self::Update(cells) => cells.iter().map(split_cell).collect(),
-            Self::Insert(_) | Self::Delete(_) => vec![(None, self.clone())],
-        }
-    }
-
     /// Returns the delta from `before` to `after`, or `None` if they are equal.
     pub fn compute(table: &TableSchema, before: Option<&Row>, after: Option<&Row>) -> Option<Self> {
         match (before, after) {

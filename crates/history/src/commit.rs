@@ -16,8 +16,6 @@ pub(crate) use self::replacement::Replacement;
 use crate::legacy::CanonicalCommit;
 use crate::{Amendment, Changeset, EntryReference, OmittedWrite, TableWrites};
 
-const REVERT_MESSAGE_INFIX: &str = "\"\n\nThis reverts commit ";
-
 define_hash_type! {
     /// The hash of a commit's content. A log entry is a merge commit and has one too.
     CommitId
@@ -194,12 +192,7 @@ impl Commit {
     /// Returns the message of a commit that reverts this one.
     pub fn format_revert_message(&self) -> String {
         let subject = self.message.lines().next().unwrap_or_default();
-        format!("Revert \"{subject}{REVERT_MESSAGE_INFIX}{}.", self.id)
-    }
-
-    /// Returns whether this commit has a message of [`Self::format_revert_message`]. No merge depends on it.
-    pub(crate) fn is_revert(&self) -> bool {
-        self.message.contains(REVERT_MESSAGE_INFIX)
+        format!("Revert \"{subject}\"\n\nThis reverts commit {}.", self.id)
     }
 
     /// Returns the version that a branch must have to accept the commit.

@@ -35,9 +35,7 @@ mod push;
 mod record;
 mod replay;
 mod reproduction;
-mod resolution;
 pub mod resolve;
-mod revert;
 mod stamp;
 mod target;
 mod timeline;
@@ -65,10 +63,7 @@ pub use omitted_write::OmittedWrite;
 pub use operation::{INEXACT_OPERATION_INDEX, MAX_LINKED_COUNT, Operation};
 pub use push::{BatchOutcome, Push, PushResult};
 pub use record::{BULK_ROW_COUNT, WRITE_OVERHEAD};
-pub use resolution::{
-    ConflictOrigin, ConflictedMerge, Resolution, ResolvingWrites, Side, Version2Resolution,
-};
-pub use resolve::compute_copy_identity;
+pub use resolve::{ConflictOrigin, Side, compute_copy_identity};
 pub use stamp::Ancestors;
 pub use target::{WriteId, WriteTarget};
 pub use timeline::{

@@ -1,12 +1,9 @@
 //! Undoing a commit with a new one.
 
-use std::collections::BTreeMap;
-
 use anabranch_base::ErrorCode;
 use anabranch_history::resolve::WriteReport;
 use anabranch_history::{
-    Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, Conflict, HistoryError,
-    LogTimeline, RowDelta,
+    Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, HistoryError, LogTimeline,
 };
 use anabranch_mirror::MissingHistory;
 use anabranch_protocol::DEFAULT_BRANCH;
@@ -18,7 +15,7 @@ use crate::announcement::{create_short_timeout_connections, finish_merge};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::widen_branch;
-use crate::pending::{find_tips, list_pending_commits};
+use crate::pending::find_tips;
 use crate::remote::list_work_versions;
 use crate::storage::{CloneStorage, Update};
 use crate::{Error, Result, WriteListing};
@@ -58,9 +55,7 @@ pub(crate) fn revert_commit(
         let hint = "revert the merged commits, which `anabranch log` lists, newest first";
         return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
     }
-    if !update.get_history().uses_guard() {
-        require_pulled_inserts(&update, &parts)?;
-    } else if reverted.is_resolution() {
+    if reverted.is_resolution() {
         let message = format!(
             "commit {:.12} cannot be reverted, because the conflicts that it resolves would return",
             reverted.id()
@@ -103,52 +98,6 @@ pub(crate) fn revert_commit(
         .map(|()| RevertReport { commit: Some(commit.id()), writes })
 }
 
-/// Fails if `parts` update or delete a row with a content key whose insert was pushed but not pulled. The
-/// remote may have moved that row to another key, and the copy would keep the reverted write.
-fn require_pulled_inserts(update: &Update, parts: &[Commit]) -> Result<()> {
-    let (history, head, state) = (update.get_history(), update.get_head(), &update.state.branch);
-    let (nodes, mut edits) = (history.get_nodes(), BTreeMap::<_, Vec<_>>::new());
-    for Changeset { version, tables } in parts.iter().flat_map(|commit| &commit.changesets) {
-        let schema = history.get_schema(head, *version)?;
-        for (id, writes) in tables {
-            if let Some(table) = schema.get_table(*id).filter(|it| it.content_key.is_some()) {
-                edits.entry((*version, *id)).or_default().push((table.clone(), writes));
-            }
-        }
-    }
-    let Some(upstream) = state.upstream.as_ref().filter(|_| !edits.is_empty()) else {
-        return Ok(());
-    };
-    // A branch that was never pushed has the upstream of its source, and no remote branch to pull.
-    let command = if upstream.branch == update.state.branch_name { "pull" } else { "sync" };
-    let mut sent = list_pending_commits(nodes, head, state, state.published.index)?;
-    sent.retain(|it| it.is_acknowledged(state) || state.progress.has_commits_in_doubt());
-    if !sent.iter().any(|it| parts.contains(&it.commit)) {
-        return Ok(());
-    }
-    for Changeset { version, tables } in sent.iter().flat_map(|it| &it.commit.changesets) {
-        for (id, writes) in tables {
-            for (table, edited) in edits.get(&(*version, *id)).into_iter().flatten() {
-                for item in writes.list_deltas(nodes, table) {
-                    if let (key, RowDelta::Insert(_)) = item?
-                        && let Some(RowDelta::Update(_) | RowDelta::Delete(_)) =
-                            edited.find_delta(nodes, table, &key)?
-                    {
-                        let message = format!(
-                            "the remote may have moved row {} of {} to another content key",
-                            table.format_key(&key),
-                            table.name
-                        );
-                        let hint = format!("run `anabranch {command}`, then repeat the revert");
-                        return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
-                    }
-                }
-            }
-        }
-    }
-    Ok(())
-}
-
 /// A revert that has no conflict.
 struct MergedRevert {
     /// The reverting commit, and then any that moves a restored row to another content key.
@@ -174,37 +123,13 @@ fn merge_revert(
         let hint = "run `anabranch switch` to a branch that has it";
         return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
     }
-    if history.uses_guard() {
-        let (amendments, report) = match history.create_revert(head, &timeline, parts)? {
-            Ok(revert) => revert,
-            Err(conflict) => return Ok(Err(conflict)),
-        };
-        let content =
-            CommitContent { parents: update.list_parents(), amendments, ..header.clone() };
-        let result = merge_separated(update, vec![Commit::new(content)], CommitKind::Regular)?;
-        return Ok(result.map(|(commits, head)| MergedRevert { commits, head, report }));
-    }
-    let amendments = match history.list_reverting_amendments(head, &timeline, parts)? {
-        Ok(amendments) => amendments,
+    let (amendments, report) = match history.create_revert(head, &timeline, parts)? {
+        Ok(revert) => revert,
         Err(conflict) => return Ok(Err(conflict)),
     };
-    let mut content =
-        CommitContent { parents: update.list_parents(), amendments, ..header.clone() };
-    loop {
-        let commit = history.create_reverting_commit(head, &timeline, content.clone())?;
-        let result = merge_separated(update, vec![commit], CommitKind::Regular)?;
-        let result = result.map(|(commits, head)| MergedRevert {
-            commits,
-            head,
-            report: WriteReport::default(),
-        });
-        let Ok(MergedRevert { head: merged, .. }) = &result else { return Ok(result) };
-        let actions = history.list_uncaused_actions(merged, &content.amendments)?;
-        if actions.is_empty() {
-            return Ok(result);
-        }
-        content.amendments.extend(actions);
-    }
+    let content = CommitContent { parents: update.list_parents(), amendments, ..header.clone() };
+    let result = merge_separated(update, vec![Commit::new(content)], CommitKind::Regular)?;
+    Ok(result.map(|(commits, head)| MergedRevert { commits, head, report }))
 }
 
 /// Fails if `revert` writes to an older version that the remote's default branch has retired, so that it

@@ -67,42 +67,9 @@ impl AmendedWrite {
         heads.filter(|(_, kind)| *kind == AmendmentKind::Retract).map(|(stamp, _)| stamp).collect()
     }
 
-    /// Returns each retraction, with the number of those that directly precede it. The first repetition
-    /// is the revert of a write that has lost a conflict, and each further one inverts the previous one.
-    pub fn count_repeated_retractions(&self) -> Vec<(&Stamp, usize)> {
-        let mut counts = Vec::<(&Stamp, usize)>::new();
-        for (stamp, _) in self.amendments.iter().filter(|it| it.1 == AmendmentKind::Retract) {
-            let earlier = self.select_amendments(|it| stamp.descends_from(it));
-            let (heads, is_repeated) =
-                (earlier.list_retractions(), earlier.get_status() == WriteStatus::Retracted);
-            let preceding = counts.iter().filter(|it| is_repeated && heads.contains(&it.0));
-            counts.push((stamp, preceding.map(|it| it.1 + 1).max().unwrap_or(0)));
-        }
-        counts
-    }
-
-    /// Returns this write without its repeated retractions, if they cancel each other.
-    pub fn remove_cancelled_reverts(self) -> Self {
-        if self.amendments.len() < 3 || self.get_status() != WriteStatus::Retracted {
-            return self;
-        }
-        let (counts, heads) = (self.count_repeated_retractions(), self.list_retractions());
-        let is_reverted =
-            counts.iter().any(|(stamp, count)| count % 2 == 1 && heads.contains(stamp));
-        self.select_amendments(|stamp| {
-            is_reverted || !counts.iter().any(|it| it.0 == stamp && it.1 > 0)
-        })
-    }
-
     /// Returns the commit that made this write, and then those that amend it.
     pub fn list_commits(&self) -> impl Iterator<Item = &Stamp> {
         [&self.target].into_iter().chain(self.amendments.iter().map(|(stamp, _)| stamp))
-    }
-
-    pub fn is_confirmed_by(&self, commit: &Stamp) -> bool {
-        self.amendments
-            .iter()
-            .any(|(stamp, kind)| stamp == commit && *kind == AmendmentKind::Confirm)
     }
 
     /// Returns the column of the [`crate::WriteTarget`] of this write.
@@ -114,11 +81,6 @@ impl AmendedWrite {
     #[allow(dead_code, reason = "resolutions will use it")]
     pub fn get_amendments(&self) -> &[(Stamp, AmendmentKind)] {
         &self.amendments
-    }
-
-    /// Returns whether the amendments of this write have moved a row to or from its key.
-    pub fn has_moved_row(&self) -> bool {
-        self.is_key_reuse || self.is_undone_move
     }
 
     pub fn is_stale_for(&self, write: &DecodedWrite) -> bool {
@@ -159,24 +121,6 @@ impl AmendedWrite {
 
     pub fn is_writing(&self, column: ColumnId) -> bool {
         self.column.is_none_or(|amended| amended == column)
-    }
-
-    /// Returns whether this write's status and `head` disagree on whether the row exists. The delete
-    /// of a key update keeps the row under another key, and so does an amendment of one. A cascade
-    /// depends on the row's references.
-    pub fn has_existence_conflict(&self, head: &DecodedWrite) -> bool {
-        if let Some(column) = &self.column {
-            let has_met = |stamp: &Stamp| head.stamp.includes(stamp) || stamp.includes(&head.stamp);
-            return (self.is_key_reuse && self.is_stale_for(head))
-                || (head.write.is_cascaded()
-                    && head.write.relative_columns.contains(column)
-                    && self.is_stale_in_view(has_met));
-        }
-        self.is_stale_for(head)
-            && (!head.is_delete()
-                || head.write.kind.is_key_update()
-                || self.is_undone_move
-                || self.get_status() == WriteStatus::Disputed)
     }
 }
 

@@ -15,7 +15,7 @@ use super::writes::WriteReader;
 use crate::Result;
 use crate::base_view::LineageView;
 use crate::history::get_table;
-use crate::stamp::{Stamp, find_heads};
+use crate::stamp::Stamp;
 
 pub(crate) type VersionedWrite = (SchemaVersion, DecodedWrite);
 
@@ -90,21 +90,5 @@ impl KeyWrites {
 
     pub fn list_writes(&self) -> impl Iterator<Item = &DecodedWrite> {
         self.writes.iter().map(|(_, write)| write)
-    }
-
-    pub fn list_writes_at(&self, version: SchemaVersion) -> impl Iterator<Item = &DecodedWrite> {
-        self.writes.iter().filter(move |it| it.0 == version).map(|(_, write)| write)
-    }
-
-    /// Returns those of the selected writes that none at their version or a newer one supersedes.
-    pub fn find_heads(&self, is_selected: impl Fn(&DecodedWrite) -> bool) -> Vec<&VersionedWrite> {
-        let mut heads: Vec<&VersionedWrite> = Vec::new();
-        for writes in self.writes.chunk_by(|left, right| left.0 == right.0) {
-            let mut found =
-                find_heads(writes.iter().filter(|it| is_selected(&it.1)), |it| &it.1.stamp);
-            found.retain(|it| !heads.iter().any(|head| head.1.stamp.includes(&it.1.stamp)));
-            heads.extend(found);
-        }
-        heads
     }
 }

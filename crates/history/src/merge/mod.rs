@@ -41,7 +41,7 @@ use anabranch_table::{RowId, SchemaVersion, Snapshot};
 use anabranch_tree::{Tree, map_batch, persist_trees};
 use parking_lot::Mutex;
 
-pub(crate) use self::amended::{AmendedWrite, WriteStatus, list_amended_writes};
+pub(crate) use self::amended::{AmendedWrite, WriteStatus};
 pub(crate) use self::cell::DecodedWrite;
 use self::consequence::{ConsequenceCheck, RedirectFinder, RedirectedRows, limit_redirects};
 pub(crate) use self::counter::add_difference;
@@ -49,7 +49,6 @@ use self::guard::AffectedKeys;
 #[allow(unused_imports)]
 pub(crate) use self::guard::{KeyHistory, TargetHistory};
 use self::head::HeadMerger;
-pub(crate) use self::key_writes::{KeyWrites, VersionedWrite};
 pub use self::pool::run_both;
 use self::rebase::{RebasedRows, Rebaser};
 pub(crate) use self::recovery::LostAncestors;

@@ -1,21 +1,16 @@
-//! Stores large amendments and superseding writes as trees, like the bulk writes that they resolve, so
-//! that a resolving commit fits in a push however many conflicts it resolves.
+//! Stores large amendments as trees, like bulk writes, so that a resolving commit fits in a push however
+//! many conflicts it resolves.
 
 use anabranch_base::encode;
-use anabranch_sql::ReadColumns;
-use anabranch_table::{
-    Column, ColumnType, MergeRule, Row, RowChange, Snapshot, TableSchema, Value,
-};
+use anabranch_table::{Column, ColumnType, Row, RowChange, TableSchema, Value};
 use anabranch_tree::{Edit, Tree, persist_trees};
 use itertools::Itertools;
 
-use crate::base_view::BaseView;
 use crate::changeset::{edit_rows, get_column_index};
 use crate::history::get_table;
-use crate::record::{BULK_BYTE_COUNT, record_bulk_write};
+use crate::record::BULK_BYTE_COUNT;
 use crate::{
-    Amendment, Branch, BulkRowMetadata, BulkWrite, Changeset, History, Result, RowDelta, RowWrite,
-    TableWrites, WriteKind,
+    Amendment, Branch, BulkRowMetadata, BulkWrite, History, Result, RowDelta, RowWrite, TableWrites,
 };
 
 impl History {
@@ -36,92 +31,9 @@ impl History {
         Ok(())
     }
 
-    /// Replaces each long list of superseding writes in `changesets` by a bulk write, where one can
-    /// express it. `merged` is the result with the lists, and `incoming` the side that was merged in.
-    /// A bulk write merges as an edit, so the caller must check that it gives the same rows.
-    pub fn compact_resolving_writes(
-        &self,
-        [merged, incoming]: [&Branch; 2],
-        changesets: &mut [Changeset],
-    ) -> Result<()> {
-        for Changeset { version, tables } in changesets {
-            let head = self.get_head_at(merged, *version)?;
-            let is_held =
-                (incoming.get_oldest_held_version()..=incoming.get_version()).contains(version);
-            let other = is_held.then(|| self.get_head_at(incoming, *version)).transpose()?;
-            for (table, writes) in tables {
-                let table = get_table(&head.schema, *table)?;
-                let TableWrites::Rows(rows) = writes else { continue };
-                if !self.is_too_long(rows) {
-                    continue;
-                }
-                let Some(changes) = list_row_changes(self, table, rows, &head, other.as_ref())?
-                else {
-                    continue;
-                };
-                let current = head.get_rows_tree(table.id).compact(self.get_nodes())?;
-                let inverses = changes.iter().map(|change| RowChange {
-                    key: change.key.clone(),
-                    before: None,
-                    after: change.before.clone(),
-                });
-                let before = edit_rows(self.get_nodes(), table, &current, inverses.collect())?;
-                let after = edit_rows(self.get_nodes(), table, &current, changes)?;
-                let read_columns = rows.iter().flat_map(|write| &write.relative_columns);
-                let read_columns = read_columns
-                    .filter(|id| !ReadColumns::PSEUDOCOLUMNS.contains(id))
-                    .copied()
-                    .sorted()
-                    .dedup()
-                    .collect();
-                let base = BaseView::new(self, merged, *version, table)?;
-                let write = record_bulk_write(&base, before.into(), after.into(), read_columns)?;
-                *writes = TableWrites::Bulk(write);
-            }
-        }
-        Ok(())
-    }
-
     pub(crate) fn is_too_long(&self, writes: &[RowWrite]) -> bool {
         writes.len() > self.bulk_row_count || encode(&writes).len() > BULK_BYTE_COUNT
     }
-}
-
-/// Returns the changes of rows of `head` that equal the superseding `writes`, if there are such.
-/// A write that keeps a cell's value becomes a change from the value that `other` has.
-fn list_row_changes(
-    history: &History,
-    table: &TableSchema,
-    writes: &[RowWrite],
-    head: &Snapshot,
-    other: Option<&Snapshot>,
-) -> Result<Option<Vec<RowChange>>> {
-    let mut changes = Vec::with_capacity(writes.len());
-    for RowWrite { key, delta, kind, .. } in writes {
-        let get_row = |rows: &Snapshot| rows.get_row(history.get_nodes(), table.id, key);
-        let after = delta.apply(table, key, get_row(head)?)?;
-        let mut before = delta.clone().invert().apply(table, key, after.clone())?;
-        if let (RowDelta::Update(cells), Some(before)) = (delta, &mut before) {
-            for cell in cells.iter().filter(|cell| cell.before == cell.after) {
-                let index = get_column_index(table, cell.column)?;
-                if table.columns[index].merge_rule == Some(MergeRule::Sum) {
-                    continue;
-                }
-                let other_row = other.map(get_row).transpose()?.flatten();
-                match other_row.filter(|row| row[index] != cell.after) {
-                    Some(mut row) => before[index] = row.swap_remove(index),
-                    None => return Ok(None),
-                }
-            }
-        }
-        if *kind != WriteKind::Resolution
-            || before.iter().chain(&after).any(|row| table.validate_row(row).is_err())
-        {
-            return Ok(None);
-        }
-        changes.push(RowChange { key: key.clone(), before, after });
-    }
-    Ok(Some(changes))
 }
 
 /// Returns `None` if no difference of valid rows equals `writes`. Only a resolution has such writes.
@@ -169,7 +81,7 @@ fn create_bulk_write(
 }
 
 /// Returns a row with `key` to which an update can be applied.
-pub(crate) fn create_placeholder_row(table: &TableSchema, key: &[u8]) -> Result<Row> {
+fn create_placeholder_row(table: &TableSchema, key: &[u8]) -> Result<Row> {
     let mut row: Row = table.columns.iter().map(create_placeholder).collect();
     for (&column, value) in table.primary_key.iter().zip(table.decode_key(key)?) {
         row[get_column_index(table, column)?] = value;

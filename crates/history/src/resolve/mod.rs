@@ -7,7 +7,7 @@
 
 mod causes;
 mod choice;
-pub(crate) mod compaction;
+mod compaction;
 mod dependents;
 mod duplicates;
 mod flatten;

@@ -58,6 +58,25 @@ impl History {
         }
         result
     }
+
+    /// Like [`Self::resolve_conflicts`], where the incoming commits are [`Side::Ours`] and `winner` wins
+    /// every conflict that it can.
+    pub fn merge_and_resolve(
+        &self,
+        branch: &Branch,
+        timeline: &dyn Timeline,
+        request: MergeRequest,
+        header: &CommitContent,
+        winner: Side,
+    ) -> Result<MergeOutcome> {
+        let options = ResolveOptions {
+            header,
+            incoming_side: Side::Ours,
+            incoming_branch: None,
+            is_unattended: false,
+        };
+        Ok(self.resolve_conflicts(branch, timeline, request, &options, |_| Some(winner))?.outcome)
+    }
 }
 
 struct Rounds<'a> {

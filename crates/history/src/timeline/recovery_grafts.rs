@@ -2,7 +2,7 @@
 
 use super::{Timeline, TimelineReader};
 use crate::stamp::Stamp;
-use crate::{Branch, CommitKind, Entry, History, HistoryError, Parent, Result};
+use crate::{Branch, CommitKind, Entry, History, HistoryError, Result};
 
 /// The graft of a lost commit.
 pub(crate) struct RecoveryGraft {
@@ -56,24 +56,6 @@ impl TimelineReader<'_> {
             grafts.push(RecoveryGraft { recovered: recovered.transpose()?.flatten(), stamp });
         }
         Ok(grafts)
-    }
-
-    /// Returns whether the author of `commit` had pulled `ancestor` from this log, which has both.
-    pub fn has_pulled(&self, commit: &Stamp, ancestor: &Stamp) -> Result<bool> {
-        let entry = self.find_entry_at(commit.position)?;
-        for parent in
-            &entry.commits[(commit.position - entry.first_position) as usize].commit.parents
-        {
-            if let Parent::Entry(parent) = parent
-                && let Some((entry, end_position)) =
-                    self.branch.find_entry_end(self.nodes, parent.index)?
-                && entry == *parent
-                && end_position > ancestor.position
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// Returns the entry of the log that has the commit at `position`.

@@ -202,10 +202,9 @@ fn revert_needs_no_entry_from_before_the_reverted_commit() {
         let entry = branch.get_entry(history.get_nodes(), branch.get_tip().index).unwrap();
         branch.release_log();
         branch.prepend_entries(history.get_nodes(), &[entry]).unwrap();
-        let amendments =
-            history.list_reverting_amendments(&branch, &LogTimeline::default(), &reverted);
+        let amendments = history.create_revert(&branch, &LogTimeline::default(), &reverted);
         let revert = Commit::new(CommitContent {
-            amendments: amendments.unwrap().unwrap(),
+            amendments: amendments.unwrap().unwrap().0,
             ..describe_commit(&branch, vec![Parent::Entry(branch.get_tip())], 0)
         });
         let after = Database { history, branch }.merge(revert);

@@ -27,7 +27,8 @@ constraint or default is resolved a second time, only to refuse what a statement
 | `::numeric`, `::real`, a seventh digit | They name Anabranch's own types, and keep their precision | Refusing them, which breaks `round(x::numeric, 2)` |
 
 Of 55 Django 5.2 expressions, 42 then had PostgreSQL 15's answer. Three of the others showed one more cause: Django decodes `jsonb` itself but lets psycopg decode `json`,
-so it could not read a JSON column at all, and turned the string `"10"` into a number. JSON is now sent as `jsonb`.
+so it could not read a JSON column at all, and turned the string `"10"` into a number. JSON is now sent as `jsonb`. That made it 45; seven of the
+rest are refused, and three are listed differences.
 
 ## Attempts that failed
 

@@ -18,8 +18,10 @@ pub const CAST_FUNCTION: &str = "anabranch_cast";
 pub const DATE_CAST: &str = "DATE";
 /// The target of a cast that yields a REAL, and fails if that would round an integer.
 pub const NUMERIC_CAST: &str = "NUMERIC";
-/// The names of the types that only a statement tells from REAL, JSON and TIMESTAMP.
+/// The names of the types that only a statement tells from REAL, TEXT, JSON and TIMESTAMP.
 pub const FLOAT4_CAST: &str = "FLOAT4";
+/// See [`FLOAT4_CAST`].
+pub const CHARACTER_CAST: &str = "CHARACTER";
 /// See [`FLOAT4_CAST`].
 pub const JSONB_CAST: &str = "JSONB";
 /// See [`FLOAT4_CAST`].
@@ -66,6 +68,8 @@ pub const JSON_COLLATION: &str = "anabranch_json";
 pub const JSON_NULLIF_FUNCTION: &str = "anabranch_json_nullif";
 /// The function `(document)` that unquotes a JSON string, and returns NULL for `null`.
 pub const JSON_TEXT_FUNCTION: &str = "anabranch_json_text";
+/// The function `(document, key or index)` that implements PostgreSQL's `->`, where a key is never a path.
+pub const JSON_FIELD_FUNCTION: &str = "anabranch_json_field";
 /// The function `(document, document)` that implements `||` of `jsonb`.
 pub const JSON_MERGE_FUNCTION: &str = "anabranch_json_merge";
 
@@ -79,6 +83,9 @@ pub fn find_cast_difference(value: &Value, target: &str) -> Option<String> {
             if parse_local_timestamp(text).ok() != parse_timestamp(text, None).ok() =>
         {
             "that type has no time zone; remove the offset, or cast it with ::timestamptz first"
+        }
+        (_, CHARACTER_CAST) if value.to_string().chars().count() > 1 => {
+            "that type holds one character; write ::text"
         }
         (_, FLOAT4_CAST)
             if let Ok(Value::Real(real)) = ColumnType::Real.coerce(value.clone())

@@ -6,8 +6,8 @@ use super::Parser;
 use super::expression::parse_expression;
 use crate::syntax::{Expression, ExpressionKind};
 use crate::{
-    CAST_FUNCTION, DATE_CAST, FLOAT4_CAST, JSONB_CAST, LOCAL_TIME_CAST, NUMERIC_CAST, Operator,
-    Result, StatementError, Token, TokenKind,
+    CAST_FUNCTION, CHARACTER_CAST, DATE_CAST, FLOAT4_CAST, JSONB_CAST, LOCAL_TIME_CAST,
+    NUMERIC_CAST, Operator, Result, StatementError, Token, TokenKind,
 };
 
 /// The types whose name may precede a string. SQLite would read a column with an alias.
@@ -102,7 +102,7 @@ fn parse_type(parser: &mut Parser<'_, '_>) -> Result<TypeName> {
     let name = parser.expect_name()?;
     let column_type = ColumnType::from_sql_name(&name)
         .ok_or_else(|| StatementError::Unsupported(format!("a cast to type {name}")))?;
-    parser.accept_any(&["PRECISION", "VARYING"]);
+    let is_varying = parser.accept_any(&["PRECISION", "VARYING"]).is_some();
     let has_size = parser.reader.is_next(&["("]);
     if has_size {
         parser.reader.take_group()?;
@@ -112,6 +112,7 @@ fn parse_type(parser: &mut Parser<'_, '_>) -> Result<TypeName> {
         (DATE_CAST, _) => (DATE_CAST, false),
         (NUMERIC_CAST | "DECIMAL", _) => (NUMERIC_CAST, false),
         (FLOAT4_CAST, _) => (FLOAT4_CAST, true),
+        ("CHAR" | CHARACTER_CAST, _) if !is_varying => (CHARACTER_CAST, true),
         (JSONB_CAST, _) => (JSONB_CAST, false),
         ("TIMESTAMP", _) if zone != Some("WITH TIME ZONE") => (LOCAL_TIME_CAST, false),
         ("STRING", _) => (column_type.as_str(), false),

@@ -1,13 +1,16 @@
 //! The functions to which a statement's PostgreSQL syntax is translated. No stored text calls them.
 
+use std::collections::HashMap;
+
 use anabranch_frontend::{
     CHECK_CAST_FUNCTION, DATE_CAST, FOLD_CASE_FUNCTION, FORMAT_FUNCTION, JSON_COLLATION,
-    JSON_KEY_FUNCTION, JSON_MERGE_FUNCTION, JSON_NULLIF_FUNCTION, JSON_TEXT_FUNCTION, JSONB_CAST,
-    POSIX_MATCH_FUNCTION, find_cast_difference,
+    JSON_FIELD_FUNCTION, JSON_KEY_FUNCTION, JSON_MERGE_FUNCTION, JSON_NULLIF_FUNCTION,
+    JSON_TEXT_FUNCTION, JSONB_CAST, LOCAL_TIME_CAST, POSIX_MATCH_FUNCTION, find_cast_difference,
 };
 use anabranch_table::{ColumnType, Value};
 use regex::bytes::{Regex, RegexBuilder};
 use rusqlite::functions::Context as Call;
+use serde_json::value::RawValue;
 
 use super::functions::FunctionRegistry;
 use super::json_value::{JsonValue, MALFORMED_TAG, compute_sort_key};
@@ -17,7 +20,7 @@ use crate::SqlError;
 type Body = fn(&Call<'_>, Value) -> Result<Value, SqlError>;
 
 /// Each with its argument count. The body also gets the first argument, which is not NULL.
-const FUNCTIONS: [(&str, i32, Body); 8] = [
+const FUNCTIONS: [(&str, i32, Body); 9] = [
     (CHECK_CAST_FUNCTION, 2, check_cast),
     (FORMAT_FUNCTION, 2, format_value),
     (FOLD_CASE_FUNCTION, 1, |_, value| Ok(fold_case(value))),
@@ -25,6 +28,7 @@ const FUNCTIONS: [(&str, i32, Body); 8] = [
     (JSON_KEY_FUNCTION, 1, |_, value| compute_checked_key(&value).map(Value::Blob)),
     (JSON_NULLIF_FUNCTION, 2, nullify_equal_json),
     (JSON_TEXT_FUNCTION, 1, |_, value| unquote_json(value)),
+    (JSON_FIELD_FUNCTION, 2, extract_json_field),
     (JSON_MERGE_FUNCTION, 2, merge_json),
 ];
 
@@ -57,9 +61,9 @@ fn format_value(call: &Call<'_>, value: Value) -> Result<Value, SqlError> {
     Ok(Value::Text(match (&value, call.get_raw(1).as_str().unwrap_or_default()) {
         (_, JSONB_CAST) => parse_json(&value)?.to_string(),
         (Value::Text(time), DATE_CAST) => time.split('T').next().unwrap_or_default().to_owned(),
-        (Value::Text(time), "TIMESTAMP") => {
+        (Value::Text(time), source @ ("TIMESTAMP" | LOCAL_TIME_CAST)) => {
             let time = time.trim_end_matches('Z').trim_end_matches('0').trim_end_matches('.');
-            time.replace('T', " ") + "+00"
+            time.replace('T', " ") + if source == LOCAL_TIME_CAST { "" } else { "+00" }
         }
         (Value::Real(real), _) => format_real(*real),
         _ => return Ok(value),
@@ -144,6 +148,24 @@ fn unquote_json(value: Value) -> Result<Value, SqlError> {
         },
         _ => value,
     })
+}
+
+fn extract_json_field(call: &Call<'_>, document: Value) -> Result<Value, SqlError> {
+    let text = document.to_string();
+    let field = match get_argument(call, 1)? {
+        Value::Text(key) if text.trim_start().starts_with('{') => {
+            serde_json::from_str::<HashMap<String, &RawValue>>(&text).map(|mut it| it.remove(&key))
+        }
+        Value::Integer(index) if text.trim_start().starts_with('[') => {
+            serde_json::from_str::<Vec<&RawValue>>(&text).map(|elements| {
+                let index = if index < 0 { index + elements.len() as i64 } else { index };
+                elements.get(usize::try_from(index).ok()?).copied()
+            })
+        }
+        _ => Ok(None),
+    };
+    let field = field.map_err(|error| SqlError::Evaluation(format!("invalid JSON: {error}")))?;
+    Ok(field.map_or(Value::Null, |field| Value::Json(field.get().to_owned())))
 }
 
 fn merge_json(call: &Call<'_>, left: Value) -> Result<Value, SqlError> {

@@ -6,8 +6,8 @@ use super::json::use_extracted_text;
 use super::{TextRole, apply_function};
 use crate::typing::{Inference, ValueType};
 use crate::{
-    CAST_FUNCTION, CHECK_CAST_FUNCTION, DATE_CAST, Expression, ExpressionKind, FLOAT4_CAST,
-    FORMAT_FUNCTION, JSONB_CAST, LOCAL_TIME_CAST, Operator, Result, StatementError,
+    CAST_FUNCTION, CHARACTER_CAST, CHECK_CAST_FUNCTION, DATE_CAST, Expression, ExpressionKind,
+    FLOAT4_CAST, FORMAT_FUNCTION, JSONB_CAST, LOCAL_TIME_CAST, Operator, Result, StatementError,
     find_cast_difference,
 };
 
@@ -22,10 +22,10 @@ pub(in crate::typing) fn translate_cast(
 ) -> Result<ValueType> {
     let [value, target_name, ..] = arguments else { return Ok(ValueType::empty()) };
     let target = target_name.get_text().unwrap_or_default().to_owned();
-    if [FLOAT4_CAST, JSONB_CAST, LOCAL_TIME_CAST].contains(&&*target) {
-        *target_name = Expression::from_text(column_type.as_str());
-    }
     if inference.role == TextRole::Stored {
+        if [CHARACTER_CAST, FLOAT4_CAST, JSONB_CAST, LOCAL_TIME_CAST].contains(&&*target) {
+            *target_name = Expression::from_text(column_type.as_str());
+        }
         return Ok(ValueType::empty());
     }
     let is_local_time = [LOCAL_TIME_CAST, DATE_CAST].contains(&&*target);
@@ -40,6 +40,7 @@ pub(in crate::typing) fn translate_cast(
             return Ok(ValueType::JSON_CAST | ValueType::JSONB_CAST);
         }
         ColumnType::Json => return Ok(ValueType::JSON_CAST),
+        ColumnType::Text if target == CHARACTER_CAST => true,
         ColumnType::Text => return format_text(inference, value).map(|()| ValueType::empty()),
         ColumnType::Blob => is_text,
         // Except to a PostgreSQL client, TIMESTAMP is the name of the column type, which has a zone.
@@ -71,6 +72,7 @@ fn format_text(inference: &Inference, value: &mut Expression) -> Result<()> {
     let source = match value.value_type {
         source if source.contains(ValueType::JSONB_CAST) => JSONB_CAST,
         ValueType::TIMESTAMP if get_cast_target(value) == Some(DATE_CAST) => DATE_CAST,
+        ValueType::TIMESTAMP if get_cast_target(value) == Some(LOCAL_TIME_CAST) => LOCAL_TIME_CAST,
         ValueType::TIMESTAMP => ColumnType::Timestamp.as_str(),
         ValueType::REAL => ColumnType::Real.as_str(),
         _ => return Ok(()),

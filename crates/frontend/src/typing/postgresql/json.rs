@@ -10,9 +10,9 @@ use crate::resolver::list_column_values;
 use crate::typing::parameters::can_yield_operand;
 use crate::typing::{Inference, ValueType};
 use crate::{
-    Arm, Call, Expression, ExpressionKind, FORMAT_FUNCTION, JSON_COLLATION, JSON_KEY_FUNCTION,
-    JSON_MERGE_FUNCTION, JSON_NULLIF_FUNCTION, JSON_TEXT_FUNCTION, JSONB_CAST, Operator, Query,
-    Result, StatementError,
+    Arm, Call, CompoundOperator, Expression, ExpressionKind, FORMAT_FUNCTION, JSON_COLLATION,
+    JSON_FIELD_FUNCTION, JSON_KEY_FUNCTION, JSON_MERGE_FUNCTION, JSON_NULLIF_FUNCTION,
+    JSON_TEXT_FUNCTION, JSONB_CAST, Operator, Query, Result, StatementError, SubqueryKind,
 };
 
 const CAST_MARKERS: ValueType = ValueType::JSON_CAST.union(ValueType::JSONB_CAST);
@@ -48,7 +48,7 @@ pub(super) fn translate_json_operation(
     };
     match (operator, &operands[..]) {
         (ExtractJson | ExtractValue, [document, key])
-            if is_json(document) && !key.get_text().is_some_and(|it| it.starts_with('$')) =>
+            if is_json(document) && !is_path(document, key) =>
         {
             return create_extraction(inference, operator, std::mem::take(operands)).map(Some);
         }
@@ -73,6 +73,13 @@ pub(super) fn translate_json_operation(
     Ok(None)
 }
 
+/// Returns whether `key` is a path of SQLite. Beside a cast, `'$ref'` is a key.
+fn is_path(document: &Expression, key: &Expression) -> bool {
+    let is_cast = document.value_type.contains(ValueType::JSON_CAST);
+    let path = key.get_text().and_then(|text| text.strip_prefix('$'));
+    path.is_some_and(|path| !is_cast || path.starts_with(['.', '[']))
+}
+
 /// Returns the node for `->` or `->>` whose `operands` are a JSON value and a key or an index.
 fn create_extraction(
     inference: &Inference,
@@ -80,36 +87,60 @@ fn create_extraction(
     operands: Vec<Expression>,
 ) -> Result<Expression> {
     let markers = operands[0].value_type & CAST_MARKERS;
-    let value_type = match operator {
-        Operator::ExtractJson => ValueType::JSON | ValueType::EXTRACTED | markers,
-        _ => ValueType::UNKNOWN | ValueType::EXTRACTED,
-    };
-    let mut node = Expression::new(ExpressionKind::Operation(operator), operands, value_type);
-    if operator == Operator::ExtractValue && !markers.is_empty() {
-        inference.require_statement("->> on a cast to JSON", "a path, as in x ->> '$.key'")?;
-        use_extracted_text(&mut node);
+    let json_type = ValueType::JSON | ValueType::EXTRACTED | markers;
+    let key = operands[1].get_text().unwrap_or_default();
+    let has_path_syntax =
+        key.contains(['"', '\\']) || !markers.is_empty() && key.starts_with(['[', '$']);
+    if has_path_syntax || operator == Operator::ExtractValue && !markers.is_empty() {
+        inference
+            .require_statement("this -> or ->> on a JSON value", "a path, as in x ->> '$.key'")?;
+    } else if markers.is_empty() || !inference.role.is_statement() {
+        let value_type = match operator {
+            Operator::ExtractJson => json_type,
+            _ => ValueType::UNKNOWN | ValueType::EXTRACTED,
+        };
+        return Ok(Expression::new(ExpressionKind::Operation(operator), operands, value_type));
+    }
+    let mut node = Expression::from_call(JSON_FIELD_FUNCTION, operands, json_type);
+    if operator == Operator::ExtractValue {
+        unquote_json(&mut node);
     }
     Ok(node)
 }
 
-/// Makes each `->>` on a JSON value that `value` can yield return text, as in PostgreSQL.
+/// Gives `value` the spelling of `jsonb` if it comes from a cast to that type.
+fn format_jsonb(value: &mut Expression) {
+    let value_type = value.value_type;
+    if is_json(value) && value_type.contains(ValueType::JSONB_CAST) {
+        apply_function(value, FORMAT_FUNCTION, [Expression::from_text(JSONB_CAST)], value_type);
+    }
+}
+
+/// Turns `value`, a result of `->`, into that of PostgreSQL's `->>`.
+fn unquote_json(value: &mut Expression) {
+    format_jsonb(value);
+    apply_function(value, JSON_TEXT_FUNCTION, [], ValueType::TEXT | ValueType::EXTRACTED);
+}
+
+/// Makes each `->>` on a JSON column that `value` can yield return text, as in PostgreSQL.
 pub(super) fn use_extracted_text(value: &mut Expression) {
-    if !value.value_type.contains(ValueType::EXTRACTED) {
+    if !value.value_type.contains(ValueType::EXTRACTED | ValueType::BLOB) {
         return;
     }
-    if value.kind == ExpressionKind::Operation(Operator::ExtractValue) {
-        value.kind = ExpressionKind::Operation(Operator::ExtractJson);
-        value.value_type = ValueType::JSON;
-        if value.operands[0].value_type.contains(ValueType::JSONB_CAST) {
-            let source = Expression::from_text(JSONB_CAST);
-            apply_function(value, FORMAT_FUNCTION, [source], ValueType::JSON);
+    match &mut value.kind {
+        ExpressionKind::Operation(Operator::ExtractValue) => {
+            value.kind = ExpressionKind::Operation(Operator::ExtractJson);
+            value.value_type = ValueType::JSON;
+            return unquote_json(value);
         }
-        return apply_function(
-            value,
-            JSON_TEXT_FUNCTION,
-            [],
-            ValueType::TEXT | ValueType::EXTRACTED,
-        );
+        ExpressionKind::Subquery(SubqueryKind::Scalar, query) => {
+            list_plain_results(query).for_each(use_extracted_text);
+            value.value_type = query.get_column_type(0);
+            return;
+        }
+        // The greatest number is not the greatest text.
+        ExpressionKind::Call(call) if matches!(call.name.as_str(), "max" | "min") => return,
+        _ => {}
     }
     if matches!(value.kind, ExpressionKind::Alias { .. }) {
         return;
@@ -311,13 +342,27 @@ fn add_collation(value: &mut Expression) {
     }
 }
 
-/// Gives a PostgreSQL client the results of `->>` among the result columns of `query` as text.
+/// Gives a PostgreSQL client the results of `->>` among the result columns of `query` as text, and those
+/// of `::jsonb` in its spelling.
 pub(crate) fn convert_json_results(inference: &Inference, query: &mut Query) {
-    if inference.role == TextRole::WireStatement
-        && let [Arm::Select(select)] = &mut query.arms[..]
-    {
-        select.results.iter_mut().for_each(|result| use_extracted_text(&mut result.expression));
+    for result in list_plain_results(query).filter(|_| inference.role == TextRole::WireStatement) {
+        use_extracted_text(result);
+        if !matches!(result.kind, ExpressionKind::Collate(_)) {
+            format_jsonb(result);
+        }
     }
+}
+
+/// Returns the result expressions of `query`, unless it compares the rows of several arms.
+fn list_plain_results(query: &mut Query) -> impl Iterator<Item = &mut Expression> {
+    let is_plain = query.arms.len() == 1
+        || query.order_by.is_empty()
+            && query.operators.iter().all(|it| *it == CompoundOperator::UnionAll);
+    let selects = query.arms.iter_mut().filter_map(move |arm| match arm {
+        Arm::Select(select) if is_plain => Some(select),
+        _ => None,
+    });
+    selects.flat_map(|select| &mut select.results).map(|result| &mut result.expression)
 }
 
 /// Converts the JSON values among the `arguments` and clauses of `call`.

@@ -135,6 +135,7 @@ impl Merging<'_> {
             if let count @ 1.. = self.assign_rows(stop, recovered)? {
                 return Ok(count.min(conflicts.len()));
             }
+            merge.require_recovery_order(conflicts, winner)?;
             let resolution = &mut self.drafts[stop.stage].resolution;
             let count = match is_unattended {
                 true => resolution.choose_unattended(&merge, conflicts, winner)?,

@@ -3,7 +3,7 @@
 use anabranch_client::{ErrorCode, PushOptions, Side};
 
 use crate::backups::{RECOVER, back_up, push_long_history, restore_backup};
-use crate::support::{Remote, SWITCH, TestClone, assert_converged};
+use crate::support::{Remote, SWITCH, TestClone, assert_converged, assert_fails};
 
 const MIGRATIONS: [&str; 3] = [
     "CREATE TABLE jobs (id INTEGER PRIMARY KEY, name TEXT UNIQUE, priority INTEGER MERGE MAX,
@@ -410,7 +410,39 @@ fn child_from_after_the_restore_does_not_overwrite_a_renumbered_row() {
     let other = remote.create_clone("other");
     other.commit_sql("INSERT INTO steps VALUES (2, 1)");
     other.sync();
-    recover(&old, Side::Theirs);
+    assert_fails(old.push(RECOVER), ErrorCode::Conflict);
+    assert_fails(old.resolve(Side::Theirs, None, &[]), ErrorCode::Conflict);
+    old.resolve_with_sql("UPDATE steps SET job_id = iif(id = 1, 1, 3)").unwrap();
     assert_converged(&remote, &[&old, &recent, &other]);
-    assert_eq!(old.query("SELECT name FROM jobs ORDER BY name"), "first, second");
+    let query =
+        "SELECT jobs.id, name, steps.id FROM jobs JOIN steps ON job_id = jobs.id ORDER BY 1";
+    assert_eq!(old.query(query), "1|second|1, 3|first|2");
+}
+
+#[test]
+fn newer_part_cannot_win_by_discarding_a_delete_from_before_a_rekey() {
+    let schema = "CREATE TABLE parents (id TEXT PRIMARY KEY, code TEXT, name TEXT);
+        CREATE TABLE children (id INTEGER PRIMARY KEY, parent_id TEXT REFERENCES parents ON DELETE CASCADE);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, text TEXT)";
+    let rows_sql =
+        "INSERT INTO parents VALUES ('1', 'x', 'first'); INSERT INTO children VALUES (1, '1')";
+    let mut remote = Remote::start(&[schema, "ALTER TABLE parents REKEY id FROM (code)"], rows_sql);
+    back_up(&remote);
+    let mut old = remote.create_clone("old");
+    old.commit_sql("DELETE FROM parents");
+    upgrade(&old, 2);
+    let lost = remote.create_clone("lost");
+    lost.commit_sql("INSERT INTO parents (code, name) VALUES ('x', 'second')");
+    push_long_history(&lost, 1);
+    let mut recent = remote.create_clone("recent");
+    recent.commit_sql("UPDATE parents SET name = 'third'");
+    recent.sync();
+    restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+    recover(&recent, Side::Ours);
+    assert_fails(old.push(RECOVER), ErrorCode::Conflict);
+    assert_fails(old.resolve(Side::Theirs, None, &[]), ErrorCode::Conflict);
+    old.resolve(Side::Ours, None, &[]).unwrap();
+    old.commit_sql("INSERT INTO parents (code, name) VALUES ('x', 'third')");
+    assert_converged(&remote, &[&old, &recent]);
+    assert_eq!(old.query("SELECT name, (SELECT count(*) FROM children) FROM parents"), "third|0");
 }

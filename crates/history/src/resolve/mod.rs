@@ -12,6 +12,7 @@ mod dependents;
 mod duplicates;
 mod flatten;
 mod recovery;
+mod recovery_order;
 mod restore;
 mod revert;
 mod rounds;

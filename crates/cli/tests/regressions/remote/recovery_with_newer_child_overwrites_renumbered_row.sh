@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# `theirs` in a recovery keeps both rows of a lost renumbering, also if a child of the reused key was inserted after the restore.
+# A recovery keeps a lost renumbering and the parent of each child, or refuses `theirs`, if a child of the reused key was inserted after the restore.
 # CONTROL=1 leaves out that child.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT);
@@ -25,5 +25,8 @@ recover_clone() {
 recover_clone b ours
 run_command . clone "$cluster_url/a" c
 [ -n "${CONTROL:-}" ] || push_sql c "INSERT INTO children VALUES (2, 1)"
-recover_clone a theirs
-assert_one_of "$(query_remote "SELECT name FROM t ORDER BY name")" "first;second"
+try_command a push --recover || try_command a resolve --theirs ||
+  run_command a resolve --sql "UPDATE children SET parent_id = iif(id = 1, 1, 3)"
+run_command a push
+expected="1,second,1;3,first,2"; [ -z "${CONTROL:-}" ] || expected="1,second,1;3,first,"
+assert_one_of "$(query_remote "SELECT t.id, name, children.id FROM t LEFT JOIN children ON parent_id = t.id ORDER BY 1")" "$expected"

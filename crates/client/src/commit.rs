@@ -6,7 +6,7 @@ use anabranch_history::{
 };
 
 use crate::commit_factory::CommitFactory;
-use crate::storage::{CloneStorage, Update, Workspace};
+use crate::storage::{CloneLock, CloneStorage, Update, Workspace};
 use crate::{Error, ErrorCode, Result};
 
 /// A push cannot divide a commit, so its message must fit in one request beside its writes.
@@ -49,7 +49,9 @@ impl Workspace {
 
 /// Implements [`crate::Repository::commit`].
 pub(crate) fn commit_changes(storage: &CloneStorage, message: &str) -> Result<Option<CommitId>> {
-    let mut update = Update::begin(storage)?;
+    // Only writes that do not depend on a running claim are uncommitted meanwhile.
+    let mut update =
+        Update::begin_with_lock(storage, CloneLock::acquire_despite_claim(storage, || Ok(()))?)?;
     let id = commit_workspace(&CommitFactory::new(storage.get_options()), &mut update, message)?;
     update.finish()?;
     Ok(id)

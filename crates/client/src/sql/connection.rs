@@ -318,8 +318,13 @@ impl Connection {
                     .into())
             }
             _ => {
-                self.transaction.insert(self.begin(is_write(statement))?).rows.read_set = None;
-                let result = self.run_statement(statement, parameters, sink);
+                let run = |connection: &mut Self, transaction, sink: &mut dyn RowSink| {
+                    connection.transaction = Some(transaction);
+                    connection.run_statement(statement, parameters, sink)
+                };
+                let (statements, is_exclusive) =
+                    (std::slice::from_ref(statement), is_write(statement));
+                let result = self.begin_and_run(statements, (is_exclusive, false), sink, run)?;
                 let result = result.map_err(|error| self.explain_failure(error));
                 self.end_transaction(result.is_ok() && has_side_effects(statement)).and(result)
             }

@@ -9,6 +9,7 @@ mod connection;
 mod json;
 mod moved_rows;
 mod procedures;
+mod running_claim;
 mod script;
 mod system_tables;
 mod transaction;

@@ -79,14 +79,13 @@ impl Connection {
         if let Some(message) = options.commit_message.filter(|_| options.is_claim) {
             return self.execute_claim(&statements, message, options.expected_row_count, sink);
         }
-        let mut transaction = self.begin_script(
-            options.commit_message.is_some() || statements.iter().any(has_side_effects),
-        )?;
-        if !statements.iter().skip(1).any(is_write) {
-            transaction.rows.read_set = None;
-        }
-        let row_counts =
-            self.run_script(transaction, &statements, options.expected_row_count, sink);
+        let run = |connection: &mut Self, transaction, sink: &mut dyn RowSink| {
+            connection.run_script(transaction, &statements, options.expected_row_count, sink)
+        };
+        let is_exclusive =
+            options.commit_message.is_some() || statements.iter().any(has_side_effects);
+        let needs_reads = statements.iter().skip(1).any(is_write);
+        let row_counts = self.begin_and_run(&statements, (is_exclusive, needs_reads), sink, run)?;
         let result = row_counts.and_then(|row_counts| {
             let commit = self.commit_script(options.commit_message)?;
             Ok(ScriptReport {

@@ -76,6 +76,12 @@ impl OpenTransaction {
         Ok(transaction)
     }
 
+    /// Gives the transaction the lock under which it has begun.
+    pub fn with_update(mut self, update: Update) -> Self {
+        self.rows.unchanged_rows = None;
+        Self { update: Some(update), ..self }
+    }
+
     /// Must precede the first write of a transaction that can be without the clone's lock.
     pub fn record_unchanged_rows(&mut self) {
         let start = self.rows.snapshot.clone();

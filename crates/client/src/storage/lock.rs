@@ -10,9 +10,13 @@ use parking_lot::Mutex;
 
 use super::cache::{Fingerprints, load_state};
 use super::identity::require_own_files;
+use super::push_mark::decode_state;
 use super::registration::get_leased_version;
 use super::{CloneState, CloneStorage, Stores};
 use crate::{Error, Result};
+
+/// The lock of the clone's own store that a claim holds while it has released the clone's lock.
+const CLAIM_LOCK: &str = "claim";
 
 /// Excludes the other writers of a clone, and holds the write guards of its stores.
 pub(crate) struct CloneLock {
@@ -30,7 +34,7 @@ pub(crate) struct CloneLock {
 }
 
 impl CloneLock {
-    /// Waits for the lock, for at most the configured timeout.
+    /// Waits for the lock and for a running claim, for at most the configured timeout.
     pub fn acquire(storage: &CloneStorage) -> Result<Arc<Self>> {
         Self::acquire_unless(storage, || Ok(()))
     }
@@ -40,12 +44,46 @@ impl CloneLock {
         storage: &CloneStorage,
         check_cancellation: impl Fn() -> Result<()>,
     ) -> Result<Arc<Self>> {
+        Self::wait_for_lock(storage, true, check_cancellation)
+    }
+
+    /// Like [`Self::acquire_unless`], for the running claim itself or a change that need not follow it.
+    pub fn acquire_despite_claim(
+        storage: &CloneStorage,
+        check_cancellation: impl Fn() -> Result<()>,
+    ) -> Result<Arc<Self>> {
+        Self::wait_for_lock(storage, false, check_cancellation)
+    }
+
+    /// Takes the lock that marks the claim in the clone's state as running, so that writers wait for it.
+    pub fn lock_claims(stores: &Stores, timeout: Duration) -> Result<Option<Lock>> {
+        Ok(stores.get_own_store().lock_with_timeout(CLAIM_LOCK, timeout)?)
+    }
+
+    /// Returns whether a claim has released this lock and still waits for the remote.
+    pub fn is_claim_running(&self) -> Result<bool> {
+        // A repair must be able to lock a clone whose state cannot be decoded.
+        let state = decode_state(&self.get_stored_state());
+        Ok(state.is_ok_and(|state| state.claim_in_doubt.is_some())
+            && Self::lock_claims(&self.stores, Duration::ZERO)?.is_none())
+    }
+
+    fn wait_for_lock(
+        storage: &CloneStorage,
+        follows_claim: bool,
+        check_cancellation: impl Fn() -> Result<()>,
+    ) -> Result<Arc<Self>> {
         const CHECK_INTERVAL: Duration = Duration::from_millis(100);
         let (timeout, start_time) = (storage.get_options().lock_timeout, std::time::Instant::now());
         loop {
             let remaining = timeout.saturating_sub(start_time.elapsed());
-            if let Some(lock) = Self::try_acquire(storage, remaining.min(CHECK_INTERVAL))? {
-                return Ok(lock);
+            let interval = remaining.min(CHECK_INTERVAL);
+            if let Some(lock) = Self::try_acquire(storage, interval)? {
+                if !follows_claim || !lock.is_claim_running()? {
+                    return Ok(lock);
+                }
+                drop(lock);
+                Self::lock_claims(&storage.get_stores(), interval)?;
             }
             if remaining <= CHECK_INTERVAL {
                 let message =

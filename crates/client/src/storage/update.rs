@@ -51,6 +51,8 @@ pub(crate) struct Update {
     oldest_version: SchemaVersion,
     /// Whether a save has allowed a push, whose outcome is lost if a later save fails.
     may_have_pushed: bool,
+    /// Whether this update makes the running claim, and so must not wait for it.
+    pub is_claiming: bool,
     /// `None` if [`Update::run_unlocked`] could not take the lock again.
     lock: Option<Arc<CloneLock>>,
     /// Guards from before `lock` was taken, whose chunks the workspace may refer to.
@@ -84,6 +86,7 @@ impl Update {
             workspace,
             saved_state,
             may_have_pushed: false,
+            is_claiming: false,
             lock: Some(lock),
             earlier_guards: Vec::new(),
         }
@@ -102,9 +105,14 @@ impl Update {
     pub fn run_unlocked<T>(&mut self, call: impl FnOnce() -> T) -> Result<T> {
         (self.lock, self.earlier_guards) = (None, Vec::new());
         let value = call();
-        let Self { oldest_version, may_have_pushed, .. } = *self;
-        let resumed = Self::begin(&self.storage).map_err(|error| self.convert_error(error))?;
-        *self = Self { oldest_version, may_have_pushed, ..resumed };
+        let Self { oldest_version, may_have_pushed, is_claiming, .. } = *self;
+        let lock = match is_claiming {
+            true => CloneLock::acquire_despite_claim(&self.storage, || Ok(())),
+            false => CloneLock::acquire(&self.storage),
+        };
+        let resumed = lock.and_then(|lock| Self::begin_with_lock(&self.storage, lock));
+        let resumed = resumed.map_err(|error| self.convert_error(error))?;
+        *self = Self { oldest_version, may_have_pushed, is_claiming, ..resumed };
         Ok(value)
     }
 

@@ -1,9 +1,10 @@
 //! Claims, and settling commits that are in doubt.
 //!
-//! A new claim keeps the clone's lock while it waits for the remote, because the clone's other
-//! transactions must read the rows that it writes.
+//! While a new claim waits for the remote, it holds a lock of its own in place of the clone's. Other writers
+//! wait for that too, because they must read the rows that it writes. `sql::running_claim` has the exception.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{ClaimGuard, CommitId, CommitKind, ConflictKind, EntryReference};
@@ -11,23 +12,27 @@ use anabranch_protocol::PushStatus;
 use anabranch_sql::{ReadLog, ReadSet};
 
 use super::batches::{PushPlan, push_batches};
-use super::exchange::{Exchange, LockPolicy, StepResult};
+use super::exchange::{Exchange, Interruption, LockPolicy, StepResult};
 use super::other_remotes::select_upstream;
+use super::pull::pull_entries;
 use super::upstream::Attachment;
 use crate::commit::check_message_length;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::pending::{Claim, PendingCommit};
 use crate::remote::create_version_error;
-use crate::storage::{Update, Workspace};
-use crate::{Error, Result, SyncReport};
+use crate::storage::{CloneLock, Update, Workspace};
+use crate::{ConflictPolicy, Error, Result, SyncReport, VersionError};
+
+/// A writer that tests whether a claim is running holds the claims' lock for a moment.
+const CLAIM_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Update {
     /// Pushes the working set of `edited`, a copy of this clean workspace, as a claim. The clone
     /// takes its changes only if the remote acknowledges it. `matches` and `read_set` describe the
     /// transaction that made them. Also returns the commit, unless the claim matched no row.
     pub(crate) fn push_as_claim(
-        self,
+        mut self,
         connections: &ConnectionCache,
         edited: Workspace,
         matches: &ReadLog,
@@ -59,6 +64,10 @@ impl Update {
             local_tables: [self.get_local_tables(), edited.get_local_tables()],
         };
         let id = claim.guard.has_matched_rows.then(|| claim.commit.id());
+        // No root pins the chunks of `edited` while the clone's lock is released.
+        let _guards = self.stores.begin_write()?;
+        let claim_lock = CloneLock::lock_claims(&self.stores, CLAIM_LOCK_TIMEOUT)?;
+        self.is_claiming = true;
         let report =
             Exchange::run_operation(self, connections, None, LockPolicy::Keep, |exchange| {
                 exchange.update.state.claim_in_doubt =
@@ -66,8 +75,21 @@ impl Update {
                 let result = exchange.run_with_restarts(|exchange| {
                     select_upstream(exchange, Attachment::Push)?;
                     let pending = exchange.update.list_unacknowledged_commits()?;
-                    push_claim(exchange, &pending, &claim, Some(&edited))
+                    if claim_lock.is_some() {
+                        exchange.lock_policy = LockPolicy::Release;
+                    }
+                    let result = push_claim(exchange, &pending, &claim, Some(&edited));
+                    exchange.lock_policy = LockPolicy::Keep;
+                    // A restart would take an unanswered attempt for none, so the claim stays in doubt.
+                    result.map_err(|interruption| match interruption {
+                        Interruption::Restart => create_concurrent_change_error("the claim").into(),
+                        failure => failure,
+                    })
                 });
+                drop(claim_lock);
+                let is_overtaken = exchange.has_seen_change && id.is_some();
+                let result =
+                    result.and_then(|()| if is_overtaken { pull_claim(exchange) } else { Ok(()) });
                 // Any other error is a refusal of the whole request, so nothing was delivered.
                 let is_open = |error: &Error| match error {
                     Error::Remote(error) => {
@@ -153,6 +175,15 @@ fn create_concurrent_change_error(operation: &str) -> Error {
     )
 }
 
+/// Gives the clone the rows of an accepted claim that other writers have overtaken.
+fn pull_claim(exchange: &mut Exchange) -> Result<()> {
+    match exchange.run_with_restarts(|it| pull_entries(it, None, ConflictPolicy::Stop, None)) {
+        // The claim precedes the remote's upgrade, so it has been pulled.
+        Err(Error::SchemaVersion(VersionError::Older { .. })) => Ok(()),
+        result => result,
+    }
+}
+
 /// Pushes `pending` and `claim` together. `edited` has the claim as its working set, if this
 /// is the claim's first push.
 pub(super) fn push_claim(
@@ -194,7 +225,7 @@ pub(super) fn push_claim(
     }
     let is_logged = claim.guard.has_matched_rows;
     exchange.report.acknowledged_commits.retain(|id| is_logged || *id != claim.commit.id());
-    let Some(edited) = edited.filter(|_| is_logged) else {
+    let Some(edited) = edited.filter(|_| is_logged && !exchange.has_seen_change) else {
         // The next pull brings the claim's rows, if it has any.
         return Ok(exchange.update.record_claim_acceptance()?);
     };

@@ -59,12 +59,12 @@ pub(super) struct Exchange<'a> {
     pub is_first_push: bool,
     /// Whether commits can be in doubt because the clone is a copy, whose original has them too.
     pub may_have_inherited_commits: bool,
-    lock_policy: LockPolicy,
+    pub lock_policy: LockPolicy,
     restart_count: u32,
     /// The work versions in the last request.
     sent_work_versions: BTreeSet<SchemaVersion>,
     /// Whether another process has changed the clone during the operation.
-    has_seen_change: bool,
+    pub has_seen_change: bool,
 }
 
 impl<'a> Exchange<'a> {

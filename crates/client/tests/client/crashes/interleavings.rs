@@ -483,3 +483,59 @@ fn commit_of_a_branch_that_is_deleted_during_its_push_is_never_accepted() {
         assert_eq!(host.get_remote_root(), root);
     });
 }
+
+const CLAIM: &str =
+    "UPDATE issues SET assignee = 'claimant', slug = 'taken' WHERE id = 'a' AND assignee IS NULL";
+
+#[test]
+fn independent_writes_go_ahead_of_a_waiting_claim_whether_it_wins_or_loses() {
+    for wins in [true, false] {
+        check_points(&PAUSE_POINTS[..2], |host, victim, point| {
+            if !wins {
+                push_from_neighbor(host, "UPDATE issues SET assignee = 'neighbor' WHERE id = 'a'");
+            }
+            let result = PausedProcess::new(host, point).run_operation(
+                |clone| clone.claim(CLAIM),
+                |other| {
+                    other.run_sql("INSERT INTO issues (id) VALUES ('c')");
+                    other.commit("insert").unwrap().unwrap();
+                    let update = "UPDATE issues SET title = 'edit' WHERE id = 'b'";
+                    other.connect_sql().unwrap().query(update, &[]).unwrap();
+                },
+            );
+            let rows = victim.query("SELECT assignee, title FROM issues ORDER BY id");
+            if wins {
+                assert!(result.unwrap().commit.is_some());
+                assert_eq!(rows, "claimant|, NULL|edit, NULL|");
+            } else {
+                assert_fails(result, ErrorCode::Conflict);
+                assert_eq!(rows, "NULL|, NULL|edit, NULL|");
+            }
+            victim.commit("update").unwrap().unwrap();
+            victim.sync();
+            assert_synced(host, victim, 11);
+        });
+    }
+}
+
+#[test]
+fn writes_that_depend_on_a_waiting_claim_follow_it() {
+    check_points(&PAUSE_POINTS[..1], |host, victim, point| {
+        let write = |other: &TestClone| {
+            for sql in [
+                "UPDATE issues SET title = 'same row' WHERE id = 'a'",
+                "INSERT INTO events SELECT 'free', id, 'read' FROM issues WHERE assignee IS NULL LIMIT 1",
+                "INSERT INTO issues (id, slug) VALUES ('c', 'taken')",
+                "INSERT INTO issues (id) VALUES ('c') RETURNING id",
+            ] {
+                // This process does not wait for a lock.
+                assert_fails(other.run_script(sql, Default::default()), ErrorCode::Unavailable);
+            }
+            assert_fails(other.try_sync(), ErrorCode::Unavailable);
+        };
+        PausedProcess::new(host, point).run_operation(|clone| clone.claim(CLAIM), write).unwrap();
+        assert_eq!(victim.query("SELECT assignee, title FROM issues"), "claimant|, NULL|");
+        victim.sync();
+        assert_synced(host, victim, 11);
+    });
+}

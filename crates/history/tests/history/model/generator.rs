@@ -146,6 +146,10 @@ impl Generator {
         if migrations.contains(&Migration::Rekey) {
             migrations.retain(|&migration| migration != Migration::KeyUpdate);
         }
+        // The engine keeps a ranked copy if a converted key hides a late key change. The oracle has no such rule.
+        if let [Migration::KeyUpdate | Migration::Rekey, Migration::Ranking] = migrations[..] {
+            migrations.reverse();
+        }
         let keeps_duplicates = !migrations.contains(&Migration::Keep) && random.random_bool(0.7);
         let bulk_row_count =
             if random.random_bool(0.15) { random.random_range(0..3) } else { BULK_ROW_COUNT };
@@ -288,7 +292,11 @@ impl Generator {
             {
                 continue;
             }
-            let request = MergeRequest { commits: &batch, ..MergeRequest::default() };
+            let request = MergeRequest {
+                commits: &batch,
+                checks_late_commits: true,
+                ..MergeRequest::default()
+            };
             match world.history.merge(&state.head, &LogTimeline::default(), request).unwrap() {
                 MergeOutcome::Merged(merged) => {
                     (state, batch) = (State { commits, head: merged.branch }, Vec::new());

@@ -58,6 +58,11 @@ impl World {
         let converts_keys = has_migration(Migration::KeyUpdate)
             || has_migration(Migration::Rekey)
             || has_migration(Migration::Keep);
+        if conflict.kind == ConflictKind::UntracedMove
+            && self.oracle.published.iter().any(|it| commits.union(*it) != *it)
+        {
+            return Some("a key that a late commit may have given to another row");
+        }
         let is_reference = |column: &String| column.ends_with("_id");
         if conflict.kind == ConflictKind::Cell
             && converts_keys

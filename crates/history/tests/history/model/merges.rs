@@ -117,9 +117,13 @@ impl World {
         let [result, ours, theirs] = [&replica.state, sides[0], sides[1]].map(|state| {
             self.checker.check_state(&self.oracle, state.commits, state.get_version())
         });
-        let winner =
-            [Side::Ours, Side::Theirs].iter().position(|&it| policy == Some(Policy::Side(it)));
-        self.checker.check_resolution(index, &result, [&ours, &theirs], policy.is_some(), winner);
+        let winners: &[usize] = match policy {
+            Some(Policy::Side(Side::Ours)) => &[0],
+            Some(Policy::Side(Side::Theirs)) => &[1],
+            Some(Policy::Mixed) => &[],
+            None => &[0, 1],
+        };
+        result.check_resolution([&ours, &theirs], winners);
         Ok(replica)
     }
 

@@ -6,38 +6,18 @@
 use std::collections::BTreeMap;
 
 use anabranch_history::resolve::WriteReport;
-use anabranch_history::{AmendmentKind, Commit, WriteKind};
+use anabranch_history::{AmendmentKind, Commit, WriteId, WriteKind};
 use anabranch_table::RowId;
-use itertools::Itertools;
 
 use super::checker::{Labels, Report};
 use super::rules::log::{CommitSet, Kind, Log, Target, Write, Writes};
-use super::schema::{Address, ORDINAL_COUNT, Rule};
+use super::rules::revert::Decisions;
+use super::schema::{Address, ORDINAL_COUNT};
 use super::translation::get_version_index;
 use super::world::World;
 
-/// For each key or cell, whether each amended write stands.
-type Decisions = BTreeMap<Target, BTreeMap<usize, bool>>;
-
 pub fn list_labels(log: &Log, writes: &Writes) -> Labels {
     writes.iter().map(|&write| (log.writes[write].commit, log.writes[write].target)).collect()
-}
-
-/// Returns the writes in effect on `target` after `decisions` on the writes of `commits`.
-fn apply_decisions(
-    log: &Log,
-    commits: CommitSet,
-    target: Target,
-    decisions: &BTreeMap<usize, bool>,
-) -> Writes {
-    let effective = log.find_effective(commits, target);
-    let mut standing = log.list_structural(&effective);
-    standing.extend(effective.iter().filter(|&&it| log.writes[it].kind == Kind::Renumber));
-    standing.extend(decisions.keys());
-    standing.retain(|write| decisions.get(write) != Some(&false));
-    // The engine retracts an insert that it moves. For the oracle, that insert stays in effect.
-    let moved: Writes = standing.iter().flat_map(|&it| &log.writes[it].undone).copied().collect();
-    &standing | &moved
 }
 
 impl World {
@@ -105,77 +85,44 @@ impl World {
         listed: &WriteReport,
         sides: [CommitSet; 2],
     ) -> usize {
-        let union = sides[0].union(sides[1]);
-        let mut decisions = self.list_decisions(commit);
+        let (union, decisions) = (sides[0].union(sides[1]), self.list_decisions(commit));
         let (moves, mut report) = (self.list_moves(commit, &decisions), Report::default());
-        let log = &self.oracle.log;
-        // A decision on a copy is one on its renumbering, unless the copy moves or has moved again.
-        for (write, stands) in decisions.clone().into_values().flatten().sorted().rev() {
-            let target = log.writes[write].target;
-            let standing = apply_decisions(log, union, target, &decisions[&target]);
-            let has_moved = standing.iter().any(|&it| log.writes[it].undone.contains(&write));
-            if let Some(renumbering) = log.writes[write].renumbering
-                && (stands || !(moves.contains_key(&write) || has_moved))
-            {
-                decisions
-                    .entry(log.writes[renumbering].target)
-                    .or_default()
-                    .insert(renumbering, stands);
-            }
-        }
         let log = &mut self.oracle.log;
-        let (index, mut lost) = (log.add_commit(union, true), Writes::new());
-        for (&target, decisions) in &decisions {
-            let own_moves =
-                moves.iter().filter(|(insert, _)| decisions.contains_key(insert)).collect_vec();
-            let moved: Writes = own_moves.iter().map(|(insert, _)| **insert).collect();
-            let standing = &apply_decisions(log, union, target, decisions) | &moved;
-            let [ours, theirs] = sides.map(|side| log.find_effective(side, target));
-            let contested = match log.get_rule(target) {
-                Some(Rule::Sum) => decisions.keys().copied().collect(),
-                _ => &(&ours ^ &theirs) | &(&(&ours | &theirs) - &standing),
-            };
-            report.discarded.extend(list_labels(log, &(&contested - &standing)));
-            let confirmed =
-                log.list_structural(&standing).into_iter().chain(decisions.keys().copied());
-            report
-                .kept
-                .extend(list_labels(log, &(&(&contested & &standing) & &confirmed.collect())));
-            lost.extend(&(&contested - &standing) & &log.find_effective(union, target));
-            let mut restore = log.build_restore(index, target, standing, &contested);
-            if !moved.is_empty() {
-                (restore.kind, restore.undone) = (Kind::Renumber, moved);
-            }
-            let renumbering = Some(log.add_write(restore));
-            for (&insert, &key) in own_moves {
-                let mut values = log.writes[insert].values.clone();
-                values.insert("id", key.address.key[0]);
-                report.renumbered.push(((log.writes[insert].commit, target), key));
-                log.add_write(Write {
-                    values,
-                    renumbering,
-                    ..Write::new(index, key, Kind::Insert)
-                });
-            }
+        let index = log.add_commit(union, true);
+        log.add_restores(index, &decisions);
+        for (&insert, &key) in &moves {
+            let mut values = log.writes[insert].values.clone();
+            values.insert("id", key.address.key[0]);
+            report.renumbered.push(((log.writes[insert].commit, log.writes[insert].target), key));
+            log.add_write(Write {
+                values,
+                moved_insert: Some(insert),
+                ..Write::new(index, key, Kind::Insert)
+            });
         }
 
-        let log = &self.oracle.log;
-        for write in &listed.discarded {
-            let translator = &self.translators[get_version_index(write.target.version)];
-            let author = self.commit_indexes[&write.commit];
-            translator
-                .find_write(log, author, &write.target.row, write.target.column)
-                .map(|it| lost.remove(&it));
-        }
-        lost.retain(|&write| !log.commits[log.writes[write].commit].is_resolution);
+        let (log, result) = (&self.oracle.log, union.with_commit(index));
+        let list_writes =
+            |stands| decisions.values().flatten().filter(move |it| *it.1 == stands).map(|it| *it.0);
+        report.discarded = list_labels(log, &list_writes(false).collect());
+        report.kept = list_labels(log, &list_writes(true).collect());
         // A renumbering that yields to a revert repeats that revert, and lists nothing.
-        lost.retain(|&write| {
-            let Write { commit: author, target, .. } = log.writes[write];
-            let has_discarded = |side: &CommitSet| {
-                side.contains(author) && !log.find_effective(*side, target).contains(&write)
-            };
-            !(target.address.table == "event" && sides.iter().any(has_discarded))
-        });
+        let is_lost = |&write: &usize| {
+            let is_absent = |commits| log.find_effective_copy(commits, write).is_none();
+            let has_discarded =
+                |&side: &CommitSet| side.contains(log.writes[write].commit) && is_absent(side);
+            let is_repeated = log.get_table(log.writes[write].target).keeps_duplicates
+                && sides.iter().any(has_discarded);
+            is_absent(result) && !sides.into_iter().all(is_absent) && !is_repeated
+        };
+        let mut lost: Writes =
+            list_writes(false).map(|it| log.find_original(it)).filter(is_lost).collect();
+        for WriteId { commit, target } in &listed.discarded {
+            let translator = &self.translators[get_version_index(target.version)];
+            let write =
+                translator.find_write(log, self.commit_indexes[commit], &target.row, target.column);
+            write.map(|write| lost.remove(&log.find_original(write)));
+        }
         assert!(
             lost.is_empty(),
             "a resolution does not list what it discards: {:?}",

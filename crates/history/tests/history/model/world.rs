@@ -331,10 +331,8 @@ impl World {
         for target in log.commits[index].writes.iter().map(|&write| log.writes[write].target) {
             let [before, after] =
                 [*commits, state.commits].map(|it| log.find_effective(it, target));
-            report
-                .discarded
-                .extend(list_labels(log, &log.add_renumbered_inserts(&(&before - &after))));
-            report.kept.extend(list_labels(log, &log.add_renumbered_inserts(&(&after - &before))));
+            report.discarded.extend(list_labels(log, &(&before - &after)));
+            report.kept.extend(list_labels(log, &(&after - &before)));
         }
         self.checker.record_report(index, *commits, report);
         self.register_commit(index, &commit);

@@ -23,6 +23,8 @@ pub enum EffectKind {
 pub struct Effect {
     /// Identifies the effect.
     pub number: usize,
+    /// The commit and the number of the user's effect. They differ from the own ones for a renumbered insert.
+    pub original: Original,
     pub commit: usize,
     pub ancestors: CommitSet,
     /// The writes that were discarded in its author's view.
@@ -38,6 +40,8 @@ pub struct Effect {
     /// The numbers of the writes in effect that it overwrote, or that gave its cause.
     pub builds_on: Vec<usize>,
 }
+
+pub type Original = (usize, usize);
 
 pub type Effects = BTreeSet<Rc<Effect>>;
 

@@ -14,7 +14,7 @@ use itertools::Itertools;
 
 use self::database::{Cell, Database};
 pub use self::effect::Effect;
-use self::effect::Effects;
+use self::effect::{EffectKind, Effects, Original};
 use super::rules::log::{CommitSet, Target};
 use super::rules::merge::Oracle;
 
@@ -36,7 +36,7 @@ pub struct View {
     commits: CommitSet,
     databases: Vec<Database>,
     discarded: Rc<Labels>,
-    effects: Effects,
+    effects: BTreeSet<Original>,
 }
 
 #[derive(Default)]
@@ -55,31 +55,38 @@ impl Checker {
 
     fn add_effect(&mut self, effect: Effect) {
         let number = self.allocate_number();
-        self.effects.insert(Rc::new(Effect { number, ..effect }));
+        self.effects.insert(Rc::new(Effect {
+            number,
+            original: (effect.commit, number),
+            ..effect
+        }));
     }
 
     /// Records the report of `commit`, which descends from `ancestors`.
     pub fn record_report(&mut self, commit: usize, ancestors: CommitSet, report: Report) {
         for &((author, former_key), key) in &report.renumbered {
-            let is_insert =
-                |it: &&Rc<Effect>| it.commit == author && it.targets.last() == Some(&former_key);
-            self.add_effect(Effect {
+            let is_insert = |it: &&Rc<Effect>| {
+                it.commit == author && it.targets == [former_key] && it.kind == EffectKind::Insert
+            };
+            let insert = Effect::clone(self.effects.iter().find(is_insert).unwrap());
+            let mut copy = Effect {
+                number: self.allocate_number(),
                 commit,
                 ancestors,
-                tokens: self.effects.iter().find(is_insert).unwrap().tokens.clone(),
-                targets: vec![former_key, key],
-                cells: [("id", Cell::Plain(key.address.key[0]))].into(),
-                ..Effect::default()
-            });
+                targets: vec![key],
+                ..insert
+            };
+            copy.cells.insert("id", Cell::Plain(key.address.key[0]));
+            self.effects.insert(Rc::new(copy));
         }
         self.reports.insert(commit, report);
     }
 
-    fn list_effects(&self, labels: &Labels) -> Effects {
+    fn list_effects(&self, labels: &Labels) -> BTreeSet<Original> {
         let is_listed = |it: &&Rc<Effect>| {
             it.targets.iter().any(|&target| labels.contains(&(it.commit, target)))
         };
-        self.effects.iter().filter(is_listed).cloned().collect()
+        self.effects.iter().filter(is_listed).map(|effect| effect.original).collect()
     }
 
     fn list_discarded(&self, oracle: &Oracle, commits: CommitSet) -> Labels {
@@ -141,7 +148,14 @@ impl Checker {
                 effects.iter().filter(|it| it.targets[0].version == version).cloned().collect();
             databases.push(base.apply_effects(&schemas[version], &own));
         }
-        View { commits, databases, discarded: Rc::new(discarded), effects }
+        let effects = effects.iter().map(|effect| effect.original).collect_vec();
+        assert!(effects.iter().all_unique(), "a renumbered insert is in effect twice");
+        View {
+            commits,
+            databases,
+            discarded: Rc::new(discarded),
+            effects: effects.into_iter().collect(),
+        }
     }
 
     /// Asserts that the oracle's rows of `commits`, up to `version`, are those that the authors meant.
@@ -161,53 +175,36 @@ impl Checker {
         view
     }
 
-    /// Asserts that the resolution `commit` restores nothing that both `sides` had discarded. Without a
-    /// choice it may discard no write, and with a `winner` it must keep that side's writes.
-    pub fn check_resolution(
-        &self,
-        commit: usize,
-        result: &View,
-        sides: [&View; 2],
-        has_choice: bool,
-        winner: Option<usize>,
-    ) {
-        // A renumbering is the only effect of a resolution, and needs no choice.
-        let is_edit = |effect: &&Rc<Effect>| !self.reports.contains_key(&effect.commit);
-        let listed = self.list_effects(&self.reports[&commit].discarded);
-        let earlier = self.list_effects(&(&*sides[0].discarded | &*sides[1].discarded));
-        assert!(
-            has_choice || listed.difference(&earlier).find(is_edit).is_none(),
-            "a write was discarded without the user's choice"
-        );
-        if let Some((winner, loser)) = winner.map(|index| (sides[index], sides[1 - index])) {
-            let mut lost = winner.effects.difference(&result.effects).filter(is_edit);
-            assert!(
-                lost.all(|it| loser.commits.contains(it.commit) && !loser.effects.contains(it)),
-                "a choice discarded a write of the winning side"
-            );
-        }
-        let had_effect = |effect| sides.iter().any(|side| side.effects.contains(effect));
-        assert!(
-            result.effects.iter().all(|effect| effect.commit == commit || had_effect(effect)),
-            "a choice restored a write that neither side had in effect"
-        );
-    }
-
     /// Asserts that a revert has removed the effects that `reverted` added, and restored those that it removed.
-    /// The renumberings of those inserts follow them.
     pub fn check_revert(&self, before: &View, after: &View, reverted: usize) {
         let (added, removed) = match self.reports.get(&reverted) {
             Some(report) => (self.list_effects(&report.kept), self.list_effects(&report.discarded)),
             None => (
-                self.effects.iter().filter(|it| it.commit == reverted).cloned().collect(),
-                Effects::new(),
+                before.effects.iter().copied().filter(|it| it.0 == reverted).collect(),
+                BTreeSet::new(),
             ),
         };
         assert!(
-            (&after.effects ^ &(&(&before.effects - &added) | &removed))
-                .iter()
-                .all(|it| self.reports.contains_key(&it.commit)),
+            after.effects == &(&before.effects - &added) | &removed,
             "the revert did not undo exactly commit {reverted}"
+        );
+    }
+}
+
+impl View {
+    /// Asserts that this result of a resolution has no write that both `sides` had discarded, and has the
+    /// writes of the sides with the indexes `winners`, unless the other side had discarded them.
+    pub fn check_resolution(&self, sides: [&View; 2], winners: &[usize]) {
+        for (winner, other) in winners.iter().map(|&index| (sides[index], sides[1 - index])) {
+            let mut lost = winner.effects.difference(&self.effects);
+            assert!(
+                lost.all(|it| other.commits.contains(it.0) && !other.effects.contains(it)),
+                "a resolution discarded a write of a side that has not lost"
+            );
+        }
+        assert!(
+            self.effects.is_subset(&(&sides[0].effects | &sides[1].effects)),
+            "a choice restored a write that neither side had in effect"
         );
     }
 }

@@ -114,8 +114,6 @@ pub enum Kind {
     Increment,
     /// Names the writes that stand in one key or cell.
     Restore,
-    /// A restore that also moves an `ON DUPLICATE KEEP` insert to another key.
-    Renumber,
 }
 
 #[derive(Clone, Debug)]
@@ -139,10 +137,10 @@ pub struct Write {
     /// The writes to `target` that were in effect for the author after this one. For a restore of a
     /// `MERGE SUM` cell, the contested increments that stand.
     pub history: Writes,
-    /// The increments that a restore subtracts, or the inserts that a renumbering moves.
+    /// The writes that a restore discards.
     pub undone: Writes,
-    /// For the insert of a renumbered row, the write that took it from its former key.
-    pub renumbering: Option<usize>,
+    /// For the copy of an `ON DUPLICATE KEEP` row that a resolution has renumbered, the discarded insert.
+    pub moved_insert: Option<usize>,
 }
 
 impl Write {
@@ -160,7 +158,7 @@ impl Write {
             reads_cell: false,
             history: Writes::new(),
             undone: Writes::new(),
-            renumbering: None,
+            moved_insert: None,
         }
     }
 
@@ -289,11 +287,19 @@ impl Log {
         self.find_effective(commits, self.writes[write].target).contains(&write)
     }
 
-    /// Returns the inserts and deletes among the `effective` writes of a key, except renumbered inserts.
-    pub fn list_structural(&self, effective: &Writes) -> Writes {
-        let is_moved = |write| effective.iter().any(|&it| self.writes[it].undone.contains(write));
-        let structural = effective.iter().filter(|&it| self.writes[*it].kind != Kind::Renumber);
-        structural.filter(|write| !is_moved(*write)).copied().collect()
+    /// Returns the user's insert of which `write` is a renumbered copy, or else `write`.
+    pub fn find_original(&self, write: usize) -> usize {
+        self.writes[write].moved_insert.map_or(write, |insert| self.find_original(insert))
+    }
+
+    /// Returns `write` if it is in effect, or else a renumbered copy of it that is.
+    pub fn find_effective_copy(&self, commits: CommitSet, write: usize) -> Option<usize> {
+        if self.is_in_effect(commits, write) {
+            return Some(write);
+        }
+        let copies =
+            (write..self.writes.len()).filter(|&it| self.writes[it].moved_insert == Some(write));
+        copies.filter_map(|copy| self.find_effective_copy(commits, copy)).next()
     }
 
     /// Looks up the writes of `commits` that are in effect on the row of `path`. With `is_base`, those
@@ -302,7 +308,7 @@ impl Log {
         let mut row = Row { path: path.clone(), ..Row::default() };
         for &key in path.iter().rev() {
             let commits = if is_base && key == path[0] { CommitSet::default() } else { commits };
-            let own = self.list_newest(&self.list_structural(&self.find_effective(commits, key)));
+            let own = self.list_newest(&self.find_effective(commits, key));
             row.creations.extend(own.into_iter().map(Creation::Insert));
             if row.creations.is_empty() {
                 row.creations.insert(Creation::Group(key.address));

@@ -106,7 +106,7 @@ impl Oracle {
                 Some(row) => rows.insert(key.address, row),
                 None => rows.remove(&key.address),
             };
-            let structural = log.list_structural(&log.find_effective(commits, key));
+            let structural = log.find_effective(commits, key);
             if !structural.iter().all(|&write| self.has_same_base_row(commits, write, &base)) {
                 conflicts.push(Conflict::new("base row", key));
             }

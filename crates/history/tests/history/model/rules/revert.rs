@@ -1,85 +1,60 @@
 //! The rule of `revert`: which writes it discards, and when it is refused.
 
+use std::collections::BTreeMap;
+
 use super::log::{CommitSet, Kind, Log, Target, Write, Writes};
 use crate::model::schema::Rule;
 
+/// For each key or cell, whether each decided write stands.
+pub type Decisions = BTreeMap<Target, BTreeMap<usize, bool>>;
+
 impl Log {
-    /// Returns the write after which exactly `standing` is in effect on `target`. In a `MERGE SUM` cell,
-    /// it decides only the increments `contested`.
-    pub fn build_restore(
-        &self,
-        commit: usize,
-        target: Target,
-        standing: Writes,
-        contested: &Writes,
-    ) -> Write {
-        let (history, undone) = match self.get_rule(target) {
-            Some(Rule::Sum) => (contested & &standing, contested - &standing),
-            _ => (standing, Writes::new()),
-        };
-        Write { history, undone, ..Write::new(commit, target, Kind::Restore) }
-    }
-
-    /// Returns the last copy that the renumberings in `commits` have made of `write`, or else `write`.
-    fn follow_renumberings(&self, commits: CommitSet, write: usize) -> usize {
-        let is_copy = |copy: &Write| {
-            copy.renumbering.is_some_and(|it| {
-                self.writes[it].undone.contains(&write) && self.is_in_effect(commits, it)
-            })
-        };
-        self.writes
-            .iter()
-            .position(is_copy)
-            .map_or(write, |copy| self.follow_renumberings(commits, copy))
-    }
-
-    /// Returns `writes` with the renumberings that made copies among them, and with the inserts that those moved.
-    pub fn add_renumbered_inserts(&self, writes: &Writes) -> Writes {
-        let renumberings: Writes =
-            writes.iter().filter_map(|&it| self.writes[it].renumbering).collect();
-        let moved = renumberings
-            .iter()
-            .flat_map(|&it| self.add_renumbered_inserts(&self.writes[it].undone));
-        moved.chain(writes | &renumberings).collect()
+    /// Adds a restore to `commit` for each key and cell of `decisions`.
+    pub fn add_restores(&mut self, commit: usize, decisions: &Decisions) {
+        for (&target, decisions) in decisions {
+            let (kept, undone): (Writes, Writes) = decisions.keys().partition(|&it| decisions[it]);
+            let history = match self.get_rule(target) {
+                Some(Rule::Sum) => kept,
+                _ => {
+                    &(&self.find_effective(self.commits[commit].ancestors, target) - &undone)
+                        | &kept
+                }
+            };
+            self.add_write(Write { history, undone, ..Write::new(commit, target, Kind::Restore) });
+        }
     }
 
     /// Adds a commit to `commits` that discards the writes of `reverted` which are in effect. Returns
     /// `None` if a later write has overwritten one of them. The result can still violate a merge rule.
     pub fn add_revert(&mut self, commits: CommitSet, reverted: usize) -> Option<usize> {
-        let mut restores = Vec::new();
-        for &write in &self.commits[reverted].writes {
-            let index = self.follow_renumberings(commits, write);
-            let Write { target, commit, .. } = self.writes[index];
-            let ancestors = self.commits[commit].ancestors;
-            let effective = self.find_effective(commits, target);
+        let (ancestors, mut decisions) = (self.commits[reverted].ancestors, Decisions::new());
+        for &index in &self.commits[reverted].writes {
+            let target = self.writes[index].target;
             let before = self.find_effective(ancestors, target);
-            let after = self.find_effective(ancestors.with_commit(commit), target);
-            let (added, removed) =
-                (&(&after - &before) & &effective, &(&before - &after) - &effective);
-            if added.is_empty() && removed.is_empty() {
-                continue;
+            let after = self.find_effective(ancestors.with_commit(reverted), target);
+            let added =
+                after.difference(&before).filter_map(|&it| self.find_effective_copy(commits, it));
+            let removed = before
+                .difference(&after)
+                .filter(|&&it| self.find_effective_copy(commits, it).is_none());
+            for (write, stands) in added.map(|it| (it, false)).chain(removed.map(|&it| (it, true)))
+            {
+                let target = self.writes[write].target;
+                let effective = self.find_effective(commits, target);
+                let is_overwritten = match self.writes[index].kind {
+                    Kind::Restore if target == self.writes[index].target => effective != after,
+                    _ => effective
+                        .iter()
+                        .any(|&it| it != write && self.writes[it].history.contains(&write)),
+                };
+                if is_overwritten && self.get_rule(target).is_none() {
+                    return None;
+                }
+                decisions.entry(target).or_default().insert(write, stands);
             }
-            let is_overwritten = match self.writes[index].kind {
-                Kind::Restore => effective != self.writes[index].history,
-                _ => effective.iter().any(|&it| {
-                    it != index
-                        && self.writes[it].kind != Kind::Renumber
-                        && self.writes[it].history.contains(&index)
-                }),
-            };
-            if is_overwritten && self.get_rule(target).is_none() {
-                return None;
-            }
-            let standing = &(&effective - &added) | &removed;
-            restores.push(self.build_restore(
-                self.commits.len(),
-                target,
-                standing,
-                &(&added | &removed),
-            ));
         }
         let commit = self.add_commit(commits, false);
-        restores.into_iter().for_each(|write| _ = self.add_write(write));
+        self.add_restores(commit, &decisions);
         Some(commit)
     }
 }

@@ -135,8 +135,7 @@ impl Log {
     /// Returns whether two concurrent structural writes are deletes of one row, or equal inserts.
     fn are_compatible(&self, first: usize, second: usize) -> bool {
         let (left, right) = (&self.writes[first], &self.writes[second]);
-        let differences =
-            &self.list_structural(&left.history) ^ &self.list_structural(&right.history);
+        let differences = &left.history ^ &right.history;
         (left.kind, left.target) == (right.kind, right.target)
             && !left.is_key_change()
             && !right.is_key_change()
@@ -211,13 +210,24 @@ impl Log {
             && removals.iter().all(has_copied_values)
     }
 
-    /// Returns whether one of the `effective` writes of a key renumbers an insert that another renumbers
-    /// or deletes.
-    fn is_renumbered_twice(&self, effective: &Writes) -> bool {
-        let writes = effective.iter().map(|&write| &self.writes[write]);
-        let moved = writes.clone().flat_map(|write| &write.undone).collect_vec();
-        let mut removed = writes.flat_map(|write| &write.seen_row).flat_map(Row::list_inserts);
-        !moved.iter().all_unique() || removed.any(|insert| moved.contains(&&insert))
+    /// Returns whether a renumbering of an insert of `key` is in effect, although a concurrent commit has
+    /// also discarded that insert.
+    fn is_renumbered_twice(&self, commits: CommitSet, key: Target) -> bool {
+        let restores = self.list_writes(commits, key);
+        self.writes.iter().enumerate().any(|(index, copy)| {
+            copy.moved_insert.is_some_and(|insert| {
+                let discards = |restore: &usize| self.writes[*restore].undone.contains(&insert);
+                let has_missed_copy = |&restore: &usize| {
+                    self.writes[restore].commit != copy.commit && !self.has_ancestor(restore, index)
+                };
+                commits.contains(copy.commit)
+                    && self
+                        .list_newest(&restores.iter().copied().filter(discards).collect())
+                        .iter()
+                        .any(has_missed_copy)
+                    && self.find_effective_copy(commits, index).is_some()
+            })
+        })
     }
 
     /// Returns the row of `key` in the state of `commits`, given the migrated row `base`.
@@ -231,12 +241,12 @@ impl Log {
         let conflict_count = conflicts.len();
         let mut merge_target = |target| {
             let (effective, is_disputed) = self.merge_histories(commits, target);
-            if is_disputed || (target == key && self.is_renumbered_twice(&effective)) {
+            if is_disputed || (target == key && self.is_renumbered_twice(commits, key)) {
                 conflicts.push(Conflict::new("undone", target));
             }
             effective
         };
-        let structural = self.list_structural(&merge_target(key));
+        let structural = merge_target(key);
         let columns = self.list_written_columns(commits, key).into_iter();
         let cells: CellWrites = columns.map(|it| (it, merge_target(key.with_column(it)))).collect();
         let standing = self.list_newest(&structural);

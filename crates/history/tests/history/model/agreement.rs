@@ -6,7 +6,7 @@ use anabranch_table::RowId;
 use super::migration::Migration;
 use super::restores::list_labels;
 use super::rules::log::{CommitSet, Writes};
-use super::translation::get_version_index;
+use super::translation::{Translator, get_version_index};
 use super::world::World;
 
 impl World {
@@ -55,20 +55,22 @@ impl World {
             // The engine compares the rows before and after each merge, and not with those of the publication.
             return Some("a row that a migration drops");
         }
-        let converts_keys = has_migration(Migration::KeyUpdate)
-            || has_migration(Migration::Rekey)
-            || has_migration(Migration::Keep);
+
         if conflict.kind == ConflictKind::UntracedMove
             && self.oracle.published.iter().any(|it| commits.union(*it) != *it)
         {
             return Some("a key that a late commit may have given to another row");
         }
-        let is_reference = |column: &String| column.ends_with("_id");
-        if conflict.kind == ConflictKind::Cell
-            && converts_keys
-            && conflict.version.0 > 1
-            && conflict.columns.iter().all(is_reference)
-        {
+        let Translator { schema, engine_schema } =
+            &self.translators[get_version_index(conflict.version)];
+        let is_converted = |column: &String| {
+            let table = schema
+                .get_table(&engine_schema.require_table(conflict.rows[0].table).unwrap().name);
+            table.columns.iter().any(|it| {
+                it == column && schema.is_converted(&self.translators[0].schema, table.name, it)
+            })
+        };
+        if conflict.kind == ConflictKind::Cell && conflict.columns.iter().all(is_converted) {
             return Some("a reference that a migration computes");
         }
         self.bulk_commits.iter().any(|commit| commits.contains(commit)).then_some("a bulk write")

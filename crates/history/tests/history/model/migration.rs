@@ -95,6 +95,11 @@ impl Migration {
 
     /// Changes `schema`, and returns the migration's text.
     pub fn apply_to_schema(self, schema: &mut Schema) -> String {
+        match self {
+            Self::KeyUpdate | Self::Rekey => schema.get_table_mut("issue").conversion_count += 1,
+            Self::Keep => schema.get_table_mut("event").conversion_count += 1,
+            _ => {}
+        }
         let mut create_table = |table: Table| {
             let text = table.format_definition(schema);
             schema.tables.push(table);

@@ -70,6 +70,8 @@ pub struct Table {
     /// The column from which `id` is derived, if it is a content key.
     pub content_column: Option<Name>,
     pub keeps_duplicates: bool,
+    /// The number of migrations that have converted `id`.
+    pub conversion_count: usize,
 }
 
 impl Table {
@@ -196,6 +198,16 @@ impl Schema {
             Some(it) => self.find_key_table(self.get_table(it.parent_table), it.parent_column),
             None => (column == "id" && table.content_column.is_some()).then_some(table),
         }
+    }
+
+    /// Returns whether a migration between `older` and this schema has converted the reference `column` of `table`.
+    pub fn is_converted(&self, older: &Self, table: Name, column: Name) -> bool {
+        self.get_table(table).find_reference(column).is_some_and(|it| {
+            let get_count = |schema: &Self| {
+                schema.find_table(it.parent_table).map(|parent| parent.conversion_count)
+            };
+            it.parent_column == "id" && get_count(self) != get_count(older)
+        })
     }
 
     /// Maps each value that a foreign key can refer to to the row that has it.

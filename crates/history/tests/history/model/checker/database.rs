@@ -206,7 +206,16 @@ impl Database {
                 list_live(&(&row.inserts | &row.writes[column])).into_iter().map(get_integer).max(),
             ),
             None => {
-                let live = list_live(&row.writes[column]);
+                let mut live = list_live(&row.writes[column]);
+                // Older writes may have changed a reference and changed it back.
+                if table.find_reference(column).is_some()
+                    && own
+                        .iter()
+                        .flat_map(|it| &it.previous)
+                        .any(|it| self.is_equal(it, &row.cells[column]))
+                {
+                    live.retain(|&effect| own.contains(effect));
+                }
                 let cells = live.iter().map(|&it| {
                     if own.contains(it) { &it.cells[column] } else { &row.cells[column] }
                 });

@@ -71,6 +71,18 @@ impl Log {
                     standing.iter().map(get_value).max().flatten()
                 }
                 None => {
+                    // A converted reference is a computed cell. Older writes that leave its value as it was do not count.
+                    let is_seen = own.iter().any(|&it| {
+                        self.writes[it]
+                            .seen_base_row
+                            .as_ref()
+                            .is_some_and(|row| row.values[column] == start.values[column])
+                    });
+                    standing.retain(|&it| {
+                        let [own, older] =
+                            [target, self.writes[it].target].map(|it| &self.schemas[it.version]);
+                        !(is_seen && own.is_converted(older, target.address.table, column))
+                    });
                     let values: BTreeSet<_> =
                         (standing.iter())
                             .map(|it| {

@@ -86,10 +86,11 @@ impl Merging<'_> {
         if decided_count > 0 {
             return Ok(decided_count);
         }
-        let origins = self.list_origins(stop, winner)?;
-        if conflicts.len() == stop.conflicts.len()
-            && (winner == Side::Theirs || !origins.contains(&ConflictOrigin::SideEffect))
-        {
+        let oldest_live_version = self.get_oldest_live_version(stop);
+        let merge =
+            ConflictedMerge { oldest_live_version, ..stop.to_merge(self.update.get_history()) };
+        let mut attended = self.drafts[stop.stage].resolution.clone();
+        if !attended.choose_side(&merge, &stop.conflicts, winner).unwrap_or(false) {
             return Err(self.refuse_side(&stop.conflicts[0]));
         }
         let message = format!(
@@ -110,7 +111,8 @@ impl Merging<'_> {
     fn refuse_choice(&mut self, message: String) -> Error {
         self.has_refused_choice = true;
         let mut hint =
-            "choose the other side, or correct the rows with `anabranch resolve --sql`".to_owned();
+            "choose the other side and then repeat the write that it discards, or correct the rows with \
+            `anabranch resolve --sql`".to_owned();
         if self.drafts.iter().any(Draft::has_choice) {
             hint += "; the earlier choices of this merge still apply, so to change them run \
                 `anabranch merge --abort` and repeat the merge or the sync";

@@ -35,7 +35,8 @@ impl Merging<'_> {
         let merge = ConflictedMerge { oldest_live_version, ..stop.to_merge(history) };
         let runs =
             StatementRuns::run(&merge, &stop.conflicts, |rows| self.run_statements(rows, sql))?;
-        let (mut decided, mut choices) = (Vec::new(), Vec::new());
+        let (mut decided, mut choices, mut corrected_counters) =
+            (Vec::new(), Vec::new(), Vec::new());
         let mut assigned_cells = BTreeMap::<_, Vec<_>>::new();
         for (conflict, decision) in runs.list_decisions(&stop.conflicts)? {
             match decision {
@@ -49,7 +50,7 @@ impl Merging<'_> {
                         continue;
                     }
                 }
-                Decision::Correct => {}
+                Decision::Correct { counters } => corrected_counters.extend(counters),
             }
             decided.push(conflict);
         }
@@ -69,6 +70,8 @@ impl Merging<'_> {
                 return Err(require_side(first));
             }
         }
+        // The difference that corrects a sum is wrong if another resolution discards an increment.
+        draft.resolution.confirm_both_sides(&merge, &corrected_counters)?;
         for changeset in record_writes(&runs, &branch, changes, assigned_cells)? {
             if version < oldest_live_version {
                 return Err(HistoryError::RetiredVersion(version).into());
@@ -140,7 +143,7 @@ fn choose_sides(
 fn require_side(conflict: &Conflict) -> Error {
     let message = format!("statements cannot resolve this conflict: {}", conflict.message);
     let hint = "choose a side for it with `anabranch resolve --ours|--theirs TABLE KEY...`, and then \
-        repeat the statements";
+        repeat the statements, with `anabranch sql` if the merge is complete";
     Error::refuse_with_hint(ErrorCode::Usage, message, hint)
 }
 

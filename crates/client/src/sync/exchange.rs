@@ -57,8 +57,6 @@ pub(super) struct Exchange<'a> {
     pub former_branch: Option<FormerBranch>,
     /// Whether the operation has found the database empty, and so publishes all of its migrations.
     pub is_first_push: bool,
-    /// Whether commits can be in doubt because the clone is a copy, whose original has them too.
-    pub may_have_inherited_commits: bool,
     pub lock_policy: LockPolicy,
     restart_count: u32,
     /// The work versions in the last request.
@@ -75,12 +73,8 @@ impl<'a> Exchange<'a> {
         lock_policy: LockPolicy,
     ) -> Result<Self> {
         let remote = connections.get_remote_branch(update, remote)?;
-        // Only a copy or a reboot sets `fence_id`, and a copy of the disk looks like a reboot.
-        let may_have_inherited_commits = update.state.ancestry.fence_id.is_some()
-            && update.state.branch.progress.has_commits_in_doubt();
         Ok(Self {
             update,
-            may_have_inherited_commits,
             connections,
             sent_work_versions: get_work_versions(&remote),
             remote,

@@ -9,7 +9,6 @@ use anabranch_history::{Commit, Conflict, HistoryError};
 use anabranch_mirror::{Mirror, MirrorError, MissingHistory, VersionRange};
 use anabranch_table::SchemaVersion;
 
-use super::claim::settle_pushes;
 use super::exchange::{Exchange, Interruption, StepResult};
 use super::log_retention::retain_own_log;
 use super::push::Refusal;
@@ -67,10 +66,6 @@ fn fetch_and_merge(
 ) -> StepResult<()> {
     let refusals = refusal.as_ref().map_or(&[][..], |refusal| &refusal.conflicts);
     let (mut missing, mut is_log_retained) = (MissingHistory::default(), false);
-    // Only a settlement shows that a commit in doubt is private, which decides how its conflicts
-    // are resolved. It would discard a claim that the remote has not received, and it shows
-    // nothing about the commits that a copy shares with its original.
-    let mut may_settle = !exchange.may_have_inherited_commits;
     let chain = loop {
         let head = exchange.update.get_head();
         // A later commit may have removed the cause of the refusal.
@@ -94,20 +89,8 @@ fn fetch_and_merge(
             continue;
         }
         exchange.update.keep_guards(current.guard.take());
-        let state = &exchange.update.state;
-        let is_in_doubt = may_settle
-            && state.claim_in_doubt.is_none()
-            && state.branch.progress.has_commits_in_doubt();
-        let stopped_merge = state.stopped_merge.clone();
-        let policy = if is_in_doubt { ConflictPolicy::Stop } else { policy };
         match merge_mirror(exchange, &current.mirror, &pending, policy, refusals) {
             Ok(()) => break &current.chain,
-            Err(Error::Conflict { .. }) if is_in_doubt => {
-                (exchange.update.state.stopped_merge, fetched, may_settle) =
-                    (stopped_merge, None, false);
-                settle_conflicting_commits(exchange)?;
-                continue;
-            }
             Err(error) => error.record_missing_history(&mut missing)?,
         }
         let branch = &current.mirror.branch;
@@ -130,20 +113,6 @@ fn fetch_and_merge(
         require_same_version(update.get_head(), chain)?;
     }
     Ok(())
-}
-
-/// Settles the commits in doubt. The operation restarts if the remote has accepted one, because its
-/// earlier refusal is then out of date.
-fn settle_conflicting_commits(exchange: &mut Exchange) -> StepResult<()> {
-    let pushed_position = exchange.update.state.branch.progress.pushed_position;
-    match settle_pushes(exchange) {
-        // A pull needs no write token. The commits then still count as shared.
-        Err(Interruption::Failure(error)) if error.get_code() == ErrorCode::Unauthorized => Ok(()),
-        Ok(_) if exchange.update.state.branch.progress.pushed_position > pushed_position => {
-            Err(Interruption::Restart)
-        }
-        result => result.map(drop),
-    }
 }
 
 /// Pulls up to the remote's upgrade, and fails with a version error. A conflict is left to the

@@ -194,7 +194,7 @@ fn sql_resolution_of_a_constraint_is_delivered_with_the_first_request_of_a_backl
 }
 
 #[test]
-fn superseding_writes_that_exceed_one_request_are_delivered() {
+fn resolution_of_more_bytes_than_one_request_has_is_delivered() {
     let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB, priority INTEGER MERGE MAX)";
     let format_insert = |length: u32, priority: u32| {
         format!(
@@ -202,8 +202,8 @@ fn superseding_writes_that_exceed_one_request_are_delivered() {
              INSERT INTO t SELECT n, zeroblob({length}), {priority} FROM s"
         )
     };
-    for (sql, length) in [(None, 500_001), (Some("UPDATE t SET body = zeroblob(500000)"), 500_000)]
-    {
+    let cases = [(None, "500001|1"), (Some("UPDATE t SET body = zeroblob(500000)"), "500000|2")];
+    for (sql, expected) in cases {
         let remote = start_small_remote(schema, "INSERT INTO t VALUES (0, zeroblob(500000), 0)");
         let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
         other.commit_sql(&format_insert(500_000, 2));
@@ -217,7 +217,7 @@ fn superseding_writes_that_exceed_one_request_are_delivered() {
         assert_eq!(report.unwrap().remaining_count, 0);
         assert_converged(&remote, &[&clone, &other]);
         let rows = other.query("SELECT DISTINCT length(body), priority FROM t WHERE id > 0");
-        assert_eq!(rows, format!("{length}|2"));
+        assert_eq!(rows, expected);
     }
 }
 

@@ -311,7 +311,7 @@ fn writes_that_commute_do_not_make_a_claim_stale() {
             "INSERT INTO issues (id) VALUES (4) ON CONFLICT DO UPDATE SET view_count = view_count + 1",
             "won",
         ),
-        ("INSERT INTO events (kind) VALUES ('claimed')", "won"),
+        ("INSERT INTO events (kind) VALUES ('claimed')", "rerun"),
         ("INSERT INTO events (kind) VALUES ('claimed') RETURNING id", "rerun"),
         (&format!("{increment} RETURNING view_count"), "rerun"),
         (&format!("{increment} + view_count"), "rerun"),

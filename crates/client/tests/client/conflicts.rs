@@ -258,7 +258,7 @@ fn refusal_is_not_listed_after_another_resolution_has_removed_its_cause() {
 }
 
 #[test]
-fn write_that_won_its_cell_is_undone_if_it_loses_the_next_conflict() {
+fn write_that_won_its_cell_loses_the_next_conflict_only_in_a_new_merge() {
     let migrations = [
         "CREATE TABLE t (id TEXT PRIMARY KEY, title TEXT);
          CREATE TABLE children (id TEXT PRIMARY KEY, parent TEXT REFERENCES t (id))",
@@ -279,7 +279,13 @@ fn write_that_won_its_cell_is_undone_if_it_loses_the_next_conflict() {
         assert_fails(late.try_sync(), ErrorCode::Conflict);
 
         assert_eq!(late.resolve(Side::Ours, Some("t"), &[]).unwrap().remaining_count, 1);
-        assert_eq!(late.resolve(Side::Theirs, Some("children"), &[]).unwrap().remaining_count, 0);
+        let root = late.get_root();
+        let hint = late.resolve(Side::Theirs, Some("children"), &[]).unwrap_err().get_hint();
+        assert!(hint.unwrap().contains("merge --abort"));
+        assert_eq!(late.get_root(), root);
+        late.abort_merge().unwrap();
+        assert_eq!(remote.sync_until_conflict(&late), "cell: t a");
+        assert_eq!(late.resolve(Side::Theirs, None, &[]).unwrap().remaining_count, 0);
         assert_converged(&remote, &[&late, &other]);
         assert_eq!(other.query("SELECT title FROM t JOIN children ON parent = t.id"), "theirs");
     }
@@ -314,7 +320,9 @@ fn error_reports_the_conflicts_that_the_policy_resolved_before_it() {
     remote.upgrade_to(2);
     let error = clone.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::SchemaVersion);
-    assert!(error.to_string().ends_with("the policy resolved 1 conflict(s)"), "{error}");
+    let listing = "the policy resolved 1 conflict(s); it discarded the update of title in issues \
+        (id = 'a') by commit ";
+    assert!(error.to_string().contains(listing), "{error}");
     assert!(error.get_hint().unwrap().contains("anabranch migrate"));
     clone.migrate_from_remote();
     assert_eq!(clone.sync().resolved_conflict_count, 0);

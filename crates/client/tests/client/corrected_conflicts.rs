@@ -3,7 +3,7 @@
 use crate::scenario::run_scenario;
 
 #[test]
-fn uncommitted_delete_and_insert_of_a_parent_merge_with_a_pulled_child() {
+fn uncommitted_delete_and_insert_of_a_parent_take_a_pulled_child_only_by_assignment() {
     let schema = "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, views INTEGER MERGE SUM);
         CREATE TABLE comments (id TEXT PRIMARY KEY, issue TEXT REFERENCES issues)";
     let rows = "INSERT INTO issues VALUES ('a-1', 'old', 10), ('a-2', 'other', 0)";
@@ -11,14 +11,15 @@ fn uncommitted_delete_and_insert_of_a_parent_merge_with_a_pulled_child() {
         ORDER BY issues.id";
     for separator in ["; ", "\nb edit "] {
         for (theirs, pull) in [
-            ("other", "b pull"),
-            ("theirs", "b pull => conflict\nb conflicts => cell\nb resolve ours"),
+            ("other", "b stop => foreign_key: comments c-1, issues a-1"),
+            ("theirs", "b stop => cell: issues a-2\nb resolve ours\nb conflicts => foreign_key"),
         ] {
             let script = format!(
                 "b edit DELETE FROM issues WHERE id = 'a-1'{separator}INSERT INTO issues VALUES ('a-1', 'new', 0)
                  b edit UPDATE issues SET title = 'ours' WHERE id = 'a-2'
                  a push INSERT INTO comments VALUES ('c-1', 'a-1'); UPDATE issues SET title = '{theirs}' WHERE id = 'a-2'
                  {pull}
+                 b resolve UPDATE comments SET issue = 'a-1'
                  b commit
                  b sync
                  remote {select} => new|0|c-1, ours|0|NULL"

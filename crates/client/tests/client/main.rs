@@ -63,3 +63,4 @@ mod undone_key_updates;
 mod undone_values;
 mod untraced_moves;
 mod versions;
+mod write_listings;

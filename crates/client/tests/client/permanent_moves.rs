@@ -35,7 +35,7 @@ fn run_after_retirement(select: &str, sql: &str, script: &str) {
 }
 
 #[test]
-fn winning_write_follows_its_row_into_another_table() {
+fn write_is_repeated_on_a_row_that_moved_into_another_table() {
     let update = "UPDATE issues SET body = 'ours', total = total + 2";
     let increment = "c push UPDATE notes SET total = total + 10";
     for (sql, third_write, expected) in [
@@ -43,9 +43,12 @@ fn winning_write_follows_its_row_into_another_table() {
         (update, "c push DELETE FROM notes => conflict", "ours|103"),
         ("DELETE FROM issues", &format!("{increment} => conflict"), ""),
     ] {
+        let repeated = sql.replace("issues", "notes").replace("body", "content");
         let script = format!(
-            "a pull ours
-             a sync
+            "a stop => moved: issues 1, notes 1
+             a pull ours => conflict
+             a pull theirs
+             a push {repeated}
              {third_write}
              remote SELECT count(*) FROM issues => 0
              remote SELECT content, total FROM notes => {expected}"
@@ -55,14 +58,20 @@ fn winning_write_follows_its_row_into_another_table() {
 }
 
 #[test]
-fn winning_write_follows_its_row_and_leaves_the_sibling_unchanged() {
+fn write_is_repeated_on_its_moved_row_and_leaves_the_sibling_unchanged() {
     let select =
         "SELECT state, body, total FROM issues UNION ALL SELECT id, body, total FROM issues";
     for (sql, expected) in [
         ("UPDATE notes SET content = 'ours', total = total + 2", "1|old|101, closed|ours|103"),
         ("DELETE FROM notes", "1|old|101"),
     ] {
-        let script = format!("a pull ours\n a sync\n remote SELECT * FROM notes => {expected}");
+        let script = format!(
+            "a stop => moved: notes open, issues 1, notes 1, notes closed
+             a pull ours => conflict
+             a pull theirs
+             a push {sql} WHERE id = 'closed'
+             remote SELECT * FROM notes => {expected}"
+        );
         run_after_move(select, &format!("{sql} WHERE id = 'open'"), &script);
     }
 }
@@ -89,20 +98,26 @@ fn write_cannot_win_if_its_new_row_or_column_is_unknown() {
         run_after_move(select, sql, &script);
     }
     // Both sides have removed the row, and its sibling is unchanged.
-    run_after_retirement(&sibling_kept, delete, "a sync\nremote SELECT * FROM notes => 1|old|101");
+    let script = "a stop => moved: notes open, issues 1, notes 1
+        a choose theirs
+        remote SELECT * FROM notes => 1|old|101";
+    run_after_retirement(&sibling_kept, delete, script);
 }
 
 #[test]
-fn write_that_two_branches_have_follows_its_row_once() {
-    for side in ["ours", "theirs"] {
+fn write_that_two_branches_have_is_discarded_and_repeated_once() {
+    for attempt in ["a pull ours => conflict", "a stop => moved: issues 1, notes 1"] {
         let script = format!(
             "a branch topic
              a switch topic
              a commit UPDATE issues SET body = 'topic', total = total + 10
              a switch main
-             a pull {side}
-             a merge topic theirs
-             a sync
+             {attempt}
+             a pull theirs
+             a merge topic theirs => conflict
+             a merge topic ours
+             a SELECT content, total FROM notes => old|101
+             a push UPDATE notes SET content = 'topic', total = total + 12
              remote SELECT content, total FROM notes => topic|113"
         );
         run_after_move(MOVE_CLOSED, "UPDATE issues SET total = total + 2", &script);
@@ -110,7 +125,7 @@ fn write_that_two_branches_have_follows_its_row_once() {
 }
 
 #[test]
-fn second_update_that_wins_against_a_retired_delete_keeps_the_first() {
+fn second_update_that_is_repeated_after_a_retired_delete_keeps_the_first() {
     let script = "
         a publish CREATE TABLE unrelated (id TEXT PRIMARY KEY)
         a sync
@@ -121,9 +136,12 @@ fn second_update_that_wins_against_a_retired_delete_keeps_the_first() {
         a retire 1
         a commit UPDATE issues SET total = total + 20, state = 'a'
         b commit UPDATE issues SET total = total + 300, body = 'b'
-        a pull ours
+        a stop => existence: issues 1
+        a pull ours => conflict
+        a resolve INSERT INTO issues VALUES ('1', 'a', 'old', 21)
         a sync
-        b pull ours
+        b stop => existence: issues 1
+        b resolve UPDATE issues SET total = total + 300, body = 'b'
         b sync
         remote SELECT state, body, total FROM issues => a|b|321";
     run_scenario(SCHEMA, ROW, script);

@@ -348,7 +348,7 @@ fn revert_after_a_recovery_wins_against_a_part_that_is_recovered_later() {
 }
 
 #[test]
-fn later_edit_of_a_cell_does_not_conflict_with_the_recovery_of_its_value() {
+fn later_edit_of_a_cell_wins_against_the_recovery_of_its_value() {
     let mut remote = start_remote(1);
     let mut first = remote.create_clone("first");
     first.commit_sql("UPDATE jobs SET name = 'first'");
@@ -364,7 +364,12 @@ fn later_edit_of_a_cell_does_not_conflict_with_the_recovery_of_its_value() {
     restore_backup(&mut remote, &mut [&mut first, &mut second, &mut third]);
     first.push(RECOVER).unwrap();
     recover(&second, Side::Ours);
-    third.push(RECOVER).unwrap();
+    let root = third.get_root();
+    assert_fails(third.push(RECOVER), ErrorCode::Conflict);
+    assert_eq!(third.get_root(), root);
+    let conflicts = third.list_conflicts().unwrap().into_iter().map(|it| it.message);
+    assert_eq!(Vec::from_iter(conflicts), ["row id = 0 of jobs has concurrent writes to name"]);
+    recover(&third, Side::Ours);
     assert_eq!(remote.create_clone("new").query("SELECT name FROM jobs"), "third");
 }
 

@@ -43,7 +43,7 @@ fn two_resolutions_of_one_conflict_do_not_both_change_a_counter() {
     let increment = "\nb commit UPDATE issues SET budget = budget + 1";
     for (resolution, later, ours, theirs) in [
         ("UPDATE issues SET budget = 0", "", 0, 0),
-        ("UPDATE issues SET budget = 5", increment, 1, 6),
+        ("UPDATE issues SET budget = 5", increment, 0, 6),
         ("theirs", "", 0, 30),
     ] {
         for (choice, expected) in
@@ -83,7 +83,7 @@ fn uncommitted_increment_is_resolved_with_sql() {
 }
 
 #[test]
-fn resolutions_of_different_conflicts_both_change_a_counter() {
+fn resolutions_of_different_conflicts_change_one_counter_only_in_turn() {
     let script = "a push UPDATE issues SET owner = 'a'
          b commit UPDATE issues SET owner = 'b'
          c commit UPDATE issues SET owner = 'c'
@@ -92,6 +92,8 @@ fn resolutions_of_different_conflicts_both_change_a_counter() {
          b resolve UPDATE issues SET owner = 'all', budget = budget + 1
          c resolve UPDATE issues SET owner = 'all', budget = budget + 1
          b sync
+         c stop => cell: issues 1
+         c resolve UPDATE issues SET budget = budget + 1
          c sync
          remote SELECT owner, budget FROM issues => all|102";
     run_scenario(SCHEMA, ROWS, script);
@@ -122,11 +124,8 @@ fn child_that_follows_the_push_of_its_parent_does_not_pass_to_an_identical_row()
         "a push {insert}
          b commit {insert}
          b push
-         b commit INSERT INTO tags SELECT 1, id FROM events
-         b sync => conflict
-         b conflicts => foreign_key
-         b resolve UPDATE tags SET event = (SELECT max(id) FROM events)
-         b sync
+         b SELECT count(*) FROM events => 2
+         b push INSERT INTO tags SELECT 1, max(id) FROM events
          a push INSERT INTO tags SELECT 2, id FROM events
          remote SELECT count(DISTINCT event) FROM tags => 2"
     );

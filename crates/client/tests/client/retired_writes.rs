@@ -75,12 +75,16 @@ fn write_conflicts_with_retired_writes_that_restored_a_value() {
         ("UPDATE issues SET owner = 'bob'", "cell", "1|bob"),
         ("DELETE FROM issues", "existence", "0|NULL"),
     ] {
-        for (side, expected) in [("ours", result), ("theirs", "1|NULL")] {
+        let ours = match kind {
+            "cell" => "b pull ours".to_owned(),
+            _ => format!("b pull ours => conflict\nb pull theirs\nb commit {sql}"),
+        };
+        for (choice, expected) in [(&*ours, result), ("b pull theirs", "1|NULL")] {
             let script = format!(
                 "b commit {sql}
                 b sync => conflict
                 b conflicts => {kind}
-                b pull {side}
+                {choice}
                 b sync
                 remote SELECT count(*), max(owner) FROM issues => {expected}"
             );
@@ -142,13 +146,13 @@ fn exchange_of_retired_parents_conflicts_with_their_children() {
 
 #[test]
 fn hints_work_after_ours_is_refused_against_a_retired_cascade() {
+    const RESTORE: &str =
+        "INSERT INTO issues VALUES (1); INSERT INTO comments VALUES (1, 1, 'new'), (2, 1, 'new')";
     let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY); CREATE TABLE comments
         (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE, body TEXT)";
     let rows = "INSERT INTO issues VALUES (1), (2);
         INSERT INTO comments VALUES (1, 1, NULL), (2, 1, NULL), (3, 2, NULL)";
-    for (resolution, expected) in
-        [("theirs", "3|new"), ("INSERT INTO issues VALUES (1)", "1|new, 2|new, 3|new")]
-    {
+    for (resolution, expected) in [("theirs", "3|new"), (RESTORE, "1|new, 2|new, 3|new")] {
         let script = format!(
             "b commit DELETE FROM issues WHERE id = 1
             all migrate
@@ -198,10 +202,14 @@ fn child_is_not_written_again_for_a_row_that_replaced_its_parent() {
     let rows =
         "INSERT INTO users VALUES ('al', 'Alice'); INSERT INTO grants VALUES (1, 'al', 'reader')";
     let insert = "INSERT INTO users VALUES ('al', 'Albert')";
-    for (late, outcome, expected) in [
-        (format!("DELETE FROM users\nb commit {insert}"), " => conflict", "NULL"),
-        (format!("DELETE FROM users; {insert}"), " => conflict", "NULL"),
-        ("DELETE FROM grants; UPDATE users SET name = 'Ali'".to_owned(), "", "Ali"),
+    for (late, repetition, expected) in [
+        (format!("DELETE FROM users\nb commit {insert}"), "a sync", "NULL"),
+        (format!("DELETE FROM users; {insert}"), "a sync", "NULL"),
+        (
+            "DELETE FROM grants; UPDATE users SET name = 'Ali'".to_owned(),
+            "a push INSERT INTO grants VALUES (1, 'al', 'admin')",
+            "Ali",
+        ),
     ] {
         let script = format!(
             "b commit {late}
@@ -210,9 +218,10 @@ fn child_is_not_written_again_for_a_row_that_replaced_its_parent() {
             b sync
             a retire 1
             a commit UPDATE grants SET role = 'admin'
-            a pull ours{outcome}
+            a stop => existence: grants 1
+            a pull ours => conflict
             a pull theirs
-            a sync
+            {repetition}
             remote SELECT max(name) FROM grants JOIN users ON holder = users.id => {expected}"
         );
         run_scenario(schema, rows, &script);
@@ -220,7 +229,7 @@ fn child_is_not_written_again_for_a_row_that_replaced_its_parent() {
 }
 
 #[test]
-fn cascade_that_won_against_a_retired_write_ends_with_its_delete() {
+fn cascade_that_is_repeated_after_a_retired_write_ends_with_its_delete() {
     let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT); CREATE TABLE comments
         (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE, body TEXT)";
     let rows = "INSERT INTO issues VALUES (1, NULL); INSERT INTO comments VALUES (1, 1, NULL)";
@@ -241,6 +250,10 @@ fn cascade_that_won_against_a_retired_write_ends_with_its_delete() {
             b sync
             a retire 1
             a commit DELETE FROM issues
+            a stop => existence: comments 1
+            a pull ours => conflict
+            a pull theirs
+            a commit DELETE FROM issues
             {choices}
             remote SELECT title, body FROM comments JOIN issues ON issues.id = issue => kept|edited"
         );
@@ -249,14 +262,21 @@ fn cascade_that_won_against_a_retired_write_ends_with_its_delete() {
 }
 
 #[test]
-fn directly_deleted_child_does_not_return_with_a_parent_whose_cascade_met_a_retired_write() {
+fn directly_deleted_child_does_not_return_unattended_with_a_parent_whose_cascade_met_a_retired_write()
+ {
     let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT); CREATE TABLE comments
         (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE, body TEXT)";
     let rows = "INSERT INTO issues VALUES (1, NULL); INSERT INTO comments VALUES (1, 1, NULL)";
     let update = "UPDATE issues SET title = 'kept'";
     for choices in [
-        format!("b commit {update}\nb choose ours"),
-        format!("a sync\na revert delete\na push {update}"),
+        format!(
+            "b commit {update}\nb pull ours => conflict\nb stop => existence: issues 1
+             b resolve ours\nb push DELETE FROM comments"
+        ),
+        format!(
+            "a sync\na revert delete => conflict\na commit INSERT INTO issues VALUES (1, NULL)
+             a push {update}"
+        ),
     ] {
         let script = format!(
             "b commit UPDATE comments SET body = 'edited'
@@ -266,8 +286,12 @@ fn directly_deleted_child_does_not_return_with_a_parent_whose_cascade_met_a_reti
             b sync
             a retire 1
             a commit DELETE FROM issues
+            a stop => existence: comments 1
+            a pull ours => conflict
+            a pull theirs
+            a commit DELETE FROM issues
             a branch delete
-            a choose ours
+            a sync
             c push DELETE FROM comments
             {choices}
             remote SELECT title, (SELECT count(*) FROM comments) FROM issues => kept|0"

@@ -41,6 +41,15 @@ fn start_remote_with_counter(third_migration: &str) -> (Remote, TestClone) {
     (remote, founder)
 }
 
+/// Asserts that a sync of `clone` stops at `expected` and that `ours` is refused, and takes `theirs`.
+#[track_caller]
+fn take_theirs_instead_of_ours(remote: &Remote, clone: &TestClone, expected: &str) {
+    assert_eq!(remote.sync_until_conflict(clone), expected);
+    let hint = clone.resolve(Side::Ours, None, &[]).unwrap_err().get_hint().unwrap();
+    assert!(hint.starts_with("choose the other side"), "{hint}");
+    assert_eq!(clone.resolve(Side::Theirs, None, &[]).unwrap().remaining_count, 0);
+}
+
 fn publish_version(admin: &TestClone, version: u32) {
     admin.migrate_to(version);
     admin.push(SWITCH).unwrap();
@@ -337,11 +346,10 @@ fn ours_does_not_duplicate_a_row_that_an_undeliverable_commit_moved() {
             }
             assert!(try_retire(&remote, true));
             assert_fails(late.try_sync(), ErrorCode::SchemaVersion);
-            assert_fails(late.try_sync(), ErrorCode::Conflict);
-            if is_moved {
-                assert_fails(late.resolve(Side::Ours, None, &[]), ErrorCode::Conflict);
+            take_theirs_instead_of_ours(&remote, &late, "existence: users");
+            if !is_moved {
+                late.run_sql("INSERT INTO users (name, state) VALUES ('bob', 'closed')");
             }
-            late.resolve(if is_moved { Side::Theirs } else { Side::Ours }, None, &[]).unwrap();
             late.commit("Close").unwrap();
             assert_converged(&remote, &[&late, &admin]);
             assert_eq!(admin.query("SELECT name, state FROM users ORDER BY name"), expected);
@@ -405,15 +413,18 @@ fn reinsert_conflicts_with_an_update_from_a_retired_version() {
         late.sync();
         assert!(try_retire(&remote, false));
 
-        assert_fails(admin.try_sync(), ErrorCode::Conflict);
-        admin.resolve(side, None, &[]).unwrap();
+        take_theirs_instead_of_ours(&remote, &admin, "existence: users");
+        if side == Side::Ours {
+            admin.commit_sql("DELETE FROM users");
+            admin.commit_sql("INSERT INTO users (name, state) VALUES ('ada', 'open')");
+        }
         assert_converged(&remote, &[&admin, &late]);
         assert_eq!(late.query("SELECT name, state FROM users"), expected);
     }
 }
 
 #[test]
-fn ours_follows_a_split_row_that_a_retired_version_moved() {
+fn update_is_repeated_on_a_split_row_that_a_retired_version_moved() {
     let split = "CREATE TABLE names (name TEXT PRIMARY KEY, state TEXT);
         INSERT INTO names SELECT name, state FROM users";
     let migrations = [MIGRATIONS[0], MIGRATIONS[1], split];
@@ -427,8 +438,8 @@ fn ours_follows_a_split_row_that_a_retired_version_moved() {
     late.sync();
     assert!(try_retire(&remote, false));
 
-    assert_fails(admin.try_sync(), ErrorCode::Conflict);
-    admin.resolve(Side::Ours, None, &[]).unwrap();
+    take_theirs_instead_of_ours(&remote, &admin, "moved: users, users, names grace");
+    admin.commit_sql("UPDATE users SET state = 'closed'");
     assert_converged(&remote, &[&admin, &late]);
     assert_eq!(late.query("SELECT name, state FROM users"), "grace|closed");
     assert_eq!(late.query("SELECT name FROM names"), "grace");
@@ -662,7 +673,7 @@ fn write_of_a_retired_version_wins_a_branch_merge() {
 }
 
 #[test]
-fn winning_delete_follows_a_retired_move_that_defeated_its_earlier_update() {
+fn delete_is_repeated_after_a_retired_move_that_defeated_its_earlier_update() {
     let (remote, admin) = start_remote();
     let late = remote.create_clone("late");
     publish_version(&admin, 2);
@@ -674,8 +685,8 @@ fn winning_delete_follows_a_retired_move_that_defeated_its_earlier_update() {
     late.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
     late.sync();
     assert!(try_retire(&remote, true));
-    admin.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
-    admin.sync();
+    take_theirs_instead_of_ours(&remote, &admin, "moved: users, users");
+    admin.commit_sql("DELETE FROM users");
     assert_converged(&remote, &[&admin, &late]);
     assert_eq!(late.query("SELECT name FROM users"), "");
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use anabranch_client::{
-    ConflictPolicy, ErrorCode, MigrationSource, ResetMode, Result, SchemaVersion, Side, Value,
+    ConflictPolicy, ErrorCode, MigrationSource, ResetMode, Result, SchemaVersion, Side,
 };
 use itertools::Itertools;
 
-use crate::support::{Remote, SWITCH, TestClone, assert_fails, create_migrations};
+use crate::support::{Remote, SWITCH, TestClone, create_migrations};
 
 const UNRELATED_MIGRATION: &str = "CREATE TABLE inserted (id TEXT PRIMARY KEY)";
 
@@ -73,33 +73,6 @@ impl Scenario {
         clone.migrate(MigrationSource::Files(&files), None).map(drop)
     }
 
-    /// Asserts that a sync of `clone` stops and changes no root hash. Returns the kind and the rows of each
-    /// conflict, without generated keys.
-    fn sync_until_conflict(&self, clone: &TestClone) -> String {
-        let read_roots = || {
-            let fresh = self.remote.create_clone("roots");
-            let roots = [clone.get_root(), fresh.get_root()];
-            std::fs::remove_dir_all(fresh.get_directory()).unwrap();
-            roots
-        };
-        let roots = read_roots();
-        assert_fails(clone.try_sync(), ErrorCode::Conflict);
-        assert_eq!(read_roots(), roots);
-        let format_row = |(table, key): &(String, Vec<(String, Value)>)| {
-            let cells = key.iter().filter_map(|(_, value)| match value {
-                Value::Integer(number) => Some(number.to_string()),
-                Value::Text(text) => Some(text.to_string()),
-                _ => None,
-            });
-            [table.clone()].into_iter().chain(cells).join(" ")
-        };
-        let conflicts = clone.list_conflicts().unwrap().into_iter().map(|it| {
-            let rows = [(it.table, it.key)].into_iter().chain(it.related_rows);
-            format!("{}: {}", it.kind.as_str(), rows.map(|row| format_row(&row)).join(", "))
-        });
-        conflicts.sorted().join("; ")
-    }
-
     /// Returns the rows of a query, and nothing for another command.
     fn run_command(&mut self, line: &str) -> Result<String> {
         let (name, rest) = line.split_once(' ').unwrap();
@@ -132,7 +105,7 @@ impl Scenario {
             "push" if argument.is_empty() => _ = clone.push(Default::default())?,
             "push" => _ = (clone.commit_sql(argument), clone.try_sync()?),
             "sync" => _ = clone.try_sync()?,
-            "stop" => return Ok(self.sync_until_conflict(clone)),
+            "stop" => return Ok(self.remote.sync_until_conflict(clone)),
             "pull" => _ = clone.pull(None, parse_policy(argument))?,
             "choose" if self.resolves_in_merge => {
                 clone.merge("origin/main", parse_policy(argument))?;

@@ -11,24 +11,15 @@ const MIGRATIONS: [&str; 2] = [
     CREATE TABLE items (id TEXT PRIMARY KEY, name TEXT, quantity INTEGER)",
     "ALTER TABLE items REKEY id FROM (name)",
 ];
+const ROWS: &str = "INSERT INTO titles VALUES (1, ''); INSERT INTO items VALUES ('1', 'bolt', 0)";
 
-/// Makes the commits `theirs` at version 1 and `ours` at `our_version` conflict beside a conflict of
+/// Makes the commits `theirs` and `ours` conflict beside a conflict of
 /// `titles`. Resolves that one first, then the other with `resolution`, and returns the items.
-fn resolve_separately(
-    theirs: &[&str],
-    (ours, our_version): (&str, u32),
-    kind: ConflictKind,
-    resolution: &str,
-) -> String {
-    let rows = "INSERT INTO titles VALUES (1, ''); INSERT INTO items VALUES ('1', 'bolt', 0)";
-    let remote = Remote::start(&MIGRATIONS, rows);
+fn resolve_separately(theirs: &[&str], ours: &str, kind: ConflictKind, resolution: &str) -> String {
+    let remote = Remote::start(&MIGRATIONS, ROWS);
     let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
     other.commit_sql("UPDATE titles SET title = 'theirs'");
     theirs.iter().for_each(|sql| _ = other.commit_sql(sql));
-    if our_version == 2 {
-        remote.upgrade_to(2);
-        _ = [&other, &clone].map(|clone| clone.migrate_to(2));
-    }
     other.sync();
     clone.commit_sql(&format!("UPDATE titles SET title = 'ours'; {ours}"));
     assert_fails(clone.try_sync(), ErrorCode::Conflict);
@@ -46,8 +37,7 @@ fn equal_increments_need_a_statement_of_their_own() {
     let increment = "UPDATE items SET quantity = quantity + 1";
     for quantity in [1, 2] {
         let resolution = format!("UPDATE items SET quantity = {quantity}");
-        let rows =
-            resolve_separately(&[increment], (increment, 1), ConflictKind::Cell, &resolution);
+        let rows = resolve_separately(&[increment], increment, ConflictKind::Cell, &resolution);
         assert_eq!(rows, format!("bolt|{quantity}"));
     }
 }
@@ -55,7 +45,7 @@ fn equal_increments_need_a_statement_of_their_own() {
 #[test]
 fn update_of_a_reinserted_row_needs_a_statement_of_its_own() {
     let theirs = ["DELETE FROM items", "INSERT INTO items VALUES ('1', 'bolt', 3)"];
-    let ours = ("UPDATE items SET quantity = 7", 1);
+    let ours = "UPDATE items SET quantity = 7";
     for quantity in [3, 7, 10] {
         let resolution = format!("UPDATE items SET quantity = {quantity}");
         let rows = resolve_separately(&theirs, ours, ConflictKind::Existence, &resolution);
@@ -64,10 +54,29 @@ fn update_of_a_reinserted_row_needs_a_statement_of_its_own() {
 }
 
 #[test]
-fn delete_of_a_moved_row_needs_a_statement_of_its_own() {
-    let (theirs, ours) = (["UPDATE items SET name = 'nut'"], ("DELETE FROM items", 2));
-    for (resolution, expected) in [(ours.0, ""), ("UPDATE items SET quantity = 0", "nut|0")] {
-        assert_eq!(resolve_separately(&theirs, ours, ConflictKind::Moved, resolution), expected);
+fn delete_of_a_moved_row_needs_a_side() {
+    for (sql, expected) in [("DELETE FROM items", ""), ("UPDATE items SET quantity = 0", "nut|0")] {
+        let script = format!(
+            "a commit UPDATE titles SET title = 'theirs'
+             a commit UPDATE items SET name = 'nut'
+             c publish {}
+             a migrate
+             b migrate
+             a sync
+             b commit UPDATE titles SET title = 'ours'; DELETE FROM items
+             b stop => cell: titles 1; moved: items, items
+             b attempt UPDATE titles SET title = 'both'
+             b conflicts => moved
+             b resolve {sql} => refused
+             b resolve theirs
+             b edit {sql}
+             b commit
+             b sync
+             remote SELECT title FROM titles => both
+             remote SELECT name, quantity FROM items => {expected}",
+            MIGRATIONS[1]
+        );
+        run_scenario(MIGRATIONS[0], ROWS, script.trim_end_matches(" => "));
     }
 }
 
@@ -85,12 +94,14 @@ fn moved_row_is_not_kept_under_both_keys() {
     assert_fails(clone.merge("origin/main", ConflictPolicy::Stop), ErrorCode::Conflict);
     let resolve = |sql: &str| clone.resolve_with_sql(sql).map(|report| report.remaining_count);
     assert_eq!(resolve("UPDATE items SET name = 'nut'").unwrap(), 2);
-    assert_eq!(resolve("UPDATE items SET name = 'washer' WHERE name <> 'nail'").unwrap(), 1);
-    assert_eq!(clone.list_conflicts().unwrap()[0].kind, ConflictKind::Moved);
-
+    assert_fails(
+        resolve("UPDATE items SET name = 'washer' WHERE name <> 'nail'"),
+        ErrorCode::Usage,
+    );
     let update = "UPDATE items SET quantity = 7";
     assert_fails(resolve(update), ErrorCode::Usage);
-    assert_eq!(resolve(&format!("{update}; DELETE FROM items WHERE name = 'nail'")).unwrap(), 0);
+    assert_eq!(clone.resolve(Side::Theirs, None, &[]).unwrap().remaining_count, 0);
+    clone.commit_sql(update);
     assert_converged(&remote, &[&clone, &other]);
     assert_eq!(other.query("SELECT name, quantity FROM items"), "washer|7");
 }
@@ -143,7 +154,7 @@ fn stop_at_untraced_moves(theirs: &str, ours: &str) -> (Remote, TestClone) {
 }
 
 #[test]
-fn untraced_update_needs_a_statement_of_its_own() {
+fn untraced_updates_remain_until_a_side_is_chosen() {
     let (remote, clone) = stop_at_untraced_moves(
         "UPDATE items SET name = substr('cdab', quantity, 1)",
         "UPDATE items SET quantity = quantity + 10 WHERE quantity <= 2",
@@ -151,8 +162,9 @@ fn untraced_update_needs_a_statement_of_its_own() {
     let resolve = |sql| clone.resolve_with_sql(sql).unwrap().remaining_count;
     let script = "UPDATE items SET quantity = 11 WHERE quantity % 10 = 1;
         INSERT INTO items (name, quantity) VALUES ('e', 5)";
-    assert_eq!(resolve(script), 1);
-    assert_eq!(resolve("UPDATE items SET quantity = 12 WHERE quantity % 10 = 2"), 0);
+    assert_eq!(resolve(script), 2);
+    assert_eq!(resolve("UPDATE items SET quantity = 12 WHERE quantity % 10 = 2"), 2);
+    assert_eq!(clone.resolve(Side::Theirs, None, &[]).unwrap().remaining_count, 0);
     assert_converged(&remote, &[&clone]);
     assert_eq!(clone.query(SELECT_QUANTITIES), "3, 4, 5, 11, 12");
 }
@@ -177,7 +189,7 @@ fn untraced_write_is_not_superseded_by_a_write_to_the_row_that_took_its_key() {
             &format!("{update}; {write} WHERE quantity = 2"),
         );
         let hint = clone.resolve_with_sql(update).unwrap_err().get_hint().unwrap();
-        assert!(hint.contains("resolve --theirs"), "{hint}");
+        assert!(hint.contains("resolve --ours|--theirs"), "{hint}");
         assert_eq!(clone.list_conflicts().unwrap().len(), 2);
         clone.resolve(Side::Theirs, None, &[]).unwrap();
         clone.commit_sql(update);
@@ -207,7 +219,7 @@ fn second_statement_assigns_a_counter_that_a_choice_has_changed() {
         "UPDATE issues SET title = 'b'; INSERT INTO issues VALUES (2, 'b', 10)",
     );
     clone.resolve_with_sql("UPDATE issues SET n = n + 1 WHERE id = 2").unwrap();
-    clone.resolve(Side::Theirs, Some("issues"), &["2".to_owned()]).unwrap();
+    assert_eq!(clone.list_conflicts().unwrap().len(), 1);
     let sql = "UPDATE issues SET title = 'c' WHERE id = 1; UPDATE issues SET n = 50 WHERE id = 2";
     clone.resolve_with_sql(sql).unwrap();
     clone.sync();

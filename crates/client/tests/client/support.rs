@@ -7,10 +7,11 @@ use std::time::Duration;
 use anabranch_client::{
     CloneRequest, CommitId, ConflictPolicy, ErrorCode, GarbageCollector, MigrateReport,
     MigrationFile, MigrationSource, Options, PushOptions, Repository, Result, ResultSet, RootHash,
-    SchemaVersion, ScriptOptions, ScriptReport, SyncReport, UpgradeMode,
+    SchemaVersion, ScriptOptions, ScriptReport, SyncReport, UpgradeMode, Value,
 };
 use anabranch_server::Limits;
 use anabranch_server::testing::{LONG_SILENCE_TIMEOUT, TestCluster, create_test_directory};
+use itertools::Itertools;
 use tempfile::TempDir;
 
 /// Version 2 rekeys events and version 3 backfills a count.
@@ -122,6 +123,33 @@ impl Remote {
         founder.add_remote("origin", &remote.get_url()).unwrap();
         founder.push(PushOptions::default()).unwrap();
         remote
+    }
+
+    /// Asserts that a sync of `clone` stops and changes no root hash. Returns the kind and the rows of each
+    /// conflict, without generated keys.
+    pub fn sync_until_conflict(&self, clone: &TestClone) -> String {
+        let read_roots = || {
+            let fresh = self.create_clone("roots");
+            let roots = [clone.get_root(), fresh.get_root()];
+            std::fs::remove_dir_all(fresh.get_directory()).unwrap();
+            roots
+        };
+        let roots = read_roots();
+        assert_fails(clone.try_sync(), ErrorCode::Conflict);
+        assert_eq!(read_roots(), roots);
+        let format_row = |(table, key): &(String, Vec<(String, Value)>)| {
+            let cells = key.iter().filter_map(|(_, value)| match value {
+                Value::Integer(number) => Some(number.to_string()),
+                Value::Text(text) => Some(text.to_string()),
+                _ => None,
+            });
+            [table.clone()].into_iter().chain(cells).join(" ")
+        };
+        let conflicts = clone.list_conflicts().unwrap().into_iter().map(|it| {
+            let rows = [(it.table, it.key)].into_iter().chain(it.related_rows);
+            format!("{}: {}", it.kind.as_str(), rows.map(|row| format_row(&row)).join(", "))
+        });
+        conflicts.sorted().join("; ")
     }
 
     pub fn get_url(&self) -> String {

@@ -1,6 +1,6 @@
 //! Uncommitted changes keep their meaning through migrations, pulls and resets.
 
-use anabranch_client::{Error, MigrationSource, ResultSet, ScriptOptions};
+use anabranch_client::{Error, MigrationSource, ResultSet, ScriptOptions, Side};
 use itertools::iproduct;
 
 use crate::crashes::checker::map_in_parallel;
@@ -150,6 +150,11 @@ fn reinsert_in_the_transaction_of_its_delete_is_no_decrement() {
         ),
     ];
     map_in_parallel(&cases, |(sql, rows)| {
+        // The delete had the reverted increment.
+        let pull = match sql.contains("ROLLBACK") {
+            true => "a pull",
+            false => "a stop => existence: t 1\na pull ours",
+        };
         let script = format!(
             "b push INSERT INTO children VALUES ('old', '1')
              b push UPDATE t SET n = n + 1
@@ -160,7 +165,7 @@ fn reinsert_in_the_transaction_of_its_delete_is_no_decrement() {
              a reset HEAD~1
              b revert HEAD
              b sync
-             a pull
+             {pull}
              a commit
              a sync
              fresh SELECT n, (SELECT id FROM children) FROM t => {rows}"
@@ -271,6 +276,8 @@ fn reinsert_in_a_claim_is_no_decrement() {
         assert_eq!(loser.query("SELECT n, dirty FROM t, anabranch_status"), "1|false");
 
         reverter.revert(&increment.to_string()).unwrap().unwrap();
+        assert_eq!(remote.sync_until_conflict(&reverter), "existence: t 1");
+        reverter.resolve(Side::Theirs, None, &[]).unwrap();
         assert_converged(&remote, &[&reverter, &winner, &loser]);
         let rows = loser.query("SELECT n, (SELECT count(*) FROM children) FROM t");
         assert_eq!(rows, format!("0|{child_count}"));
@@ -288,7 +295,8 @@ fn reset_keeps_a_removed_delete_apart_from_an_uncommitted_reinsert() {
          a commit
          b revert HEAD
          b sync
-         a sync
+         a stop => existence: t 1
+         a choose ours
          fresh SELECT n FROM t => 0"
     );
     run_scenario_with_migrations(SCHEMA, ROWS, &script);

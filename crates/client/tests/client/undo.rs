@@ -742,7 +742,8 @@ fn reverted_increment_does_not_change_a_reinserted_row() {
         b revert HEAD
         a commit DELETE FROM t
         a push INSERT INTO t (id) VALUES (1)
-        b sync
+        b stop => existence: t 1
+        b choose theirs
         remote SELECT total FROM t => 0";
     run_scenario_with_migrations(SCHEMA, ROW, script);
 }
@@ -772,7 +773,11 @@ fn revert_retracts_a_write_that_another_commit_hides() {
         a sync
         a revert first
         a sync
-        b revert HEAD
+        b branch second
+        b revert second
+        b stop => existence: t 1
+        b choose theirs
+        b revert second
         b sync
         remote SELECT count(*) FROM t => 1
         b commit UPDATE t SET state = 'wrong'

@@ -146,7 +146,7 @@ fn delete_of_an_identical_row_conflicts_if_the_insert_of_the_other_is_undelivera
 }
 
 #[test]
-fn bulk_delete_follows_a_row_that_a_retired_version_moved() {
+fn bulk_delete_is_repeated_on_a_row_that_a_retired_version_moved() {
     let remote = Remote::start(&MIGRATIONS, &format!("{INSERT_USERS}; {INSERT_IN_BULK}"));
     let late = remote.create_clone("late");
     late.commit_sql(RENAME_ADMIN);
@@ -156,9 +156,11 @@ fn bulk_delete_follows_a_row_that_a_retired_version_moved() {
     late.migrate_from_remote();
     late.sync();
     retire_version(&remote, 1);
-    assert_fails(writer.try_sync(), ErrorCode::Conflict);
-    assert_moved(&writer);
-    writer.resolve(Side::Ours, None, &[]).unwrap();
+    assert_eq!(remote.sync_until_conflict(&writer), "moved: users, users");
+    assert_fails(writer.resolve(Side::Ours, None, &[]), ErrorCode::Conflict);
+    writer.resolve(Side::Theirs, None, &[]).unwrap();
+    assert_eq!(writer.query("SELECT name FROM users ORDER BY name"), "bob, eve");
+    writer.commit_sql("DELETE FROM users WHERE name <> 'bob'");
     assert_converged(&remote, &[&writer, &late]);
     assert_eq!(late.query("SELECT name FROM users"), "bob");
 }
@@ -186,7 +188,9 @@ fn delete_of_a_moved_row_conflicts_between_branches_of_which_one_has_retired_the
         clone.switch_branch(target).unwrap();
         assert_fails(clone.merge(source, ConflictPolicy::Stop), ErrorCode::Conflict);
         assert_moved(&clone);
-        assert_eq!(clone.resolve_with_sql(DELETE_ADMIN).unwrap().remaining_count, 0);
+        // The side that has not deleted the row wins.
+        assert_eq!(clone.resolve(Side::Ours, None, &[]).unwrap().remaining_count, 0);
+        clone.commit_sql(DELETE_ADMIN);
         clone.push(SWITCH).unwrap();
         assert_eq!(clone.query(SELECT_USERS), "guest|open");
     }
@@ -204,8 +208,9 @@ fn write_to_a_child_conflicts_if_a_retired_version_exchanged_the_keys_of_the_par
         let writer = diverge_at_version_1(&remote, cause, SWAP_NAMES, 2);
         writer.commit_sql(sql);
         retire_and_keep_commits(&remote, &writer, cause, 1);
-        assert_fails(writer.try_sync(), ErrorCode::Conflict);
-        assert_eq!(writer.resolve_with_sql(sql).unwrap().remaining_count, 0);
+        assert_eq!(remote.sync_until_conflict(&writer), "moved: tasks");
+        assert_eq!(writer.resolve(Side::Theirs, None, &[]).unwrap().remaining_count, 0);
+        writer.commit_sql(sql);
         assert_converged(&remote, &[&writer]);
         assert_eq!(writer.query("SELECT state FROM tasks ORDER BY title"), "closed, open");
     }

@@ -329,6 +329,18 @@ impl Resolution {
         Ok(())
     }
 
+    /// Keeps what both sides of `merge` have done to `targets`, because a user's write builds on it.
+    pub fn confirm_both_sides(
+        &mut self,
+        merge: &super::ConflictedMerge,
+        targets: &[WriteTarget],
+    ) -> Result<()> {
+        Sides::run(merge, |sides| {
+            let mut pairs = targets.iter().cartesian_product([Side::Ours, Side::Theirs]);
+            pairs.try_for_each(|(target, side)| self.confirm_writes(sides, side, target))
+        })
+    }
+
     /// Repeats what `winner` has done to `target`, so that an opposite choice elsewhere is a conflict.
     pub(super) fn confirm_writes(
         &mut self,

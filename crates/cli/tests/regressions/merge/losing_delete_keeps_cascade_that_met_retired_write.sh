@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
-# Promise (merging.md#resolving): "A row that a cascade deleted returns once all of its parents have". The delete is at a live version.
-# Cause: the cascade meets an update at a retired version, so write_winning_rows deletes the comment again as a write of the resolution,
-# without a cascade mark. When the issue's delete then loses, that write stays: the issue returns without the comment, but with its count.
+# A row that a cascade deleted returns with its parent, also if the cascade had met an update at a retired version.
 # CONTROL=1 leaves out the unforced retirement.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id TEXT PRIMARY KEY, comment_count INTEGER NOT NULL MERGE SUM);
@@ -14,7 +12,12 @@ run_command b migrate
 sync_clones b
 [ -n "${CONTROL:-}" ] || run_command b remote retire-version 1
 commit_sql a "DELETE FROM issues"
+# The delete cannot win against the retired edit, so it is discarded and repeated.
+if [ -z "${CONTROL:-}" ]; then
+  require_stop a "existence comments c1" sync --on-conflict ours
+  require_discards a "comments c1;issues 1" sync --on-conflict theirs
+  commit_sql a "DELETE FROM issues"
+fi
 run_command a sync --on-conflict ours
 commit_sql b "INSERT INTO comments VALUES ('c2', '1', 'text'); UPDATE issues SET comment_count = comment_count + 1"
-assert_one_of "$(get_outcome b sync --on-conflict ours): $(query_rows b "SELECT comment_count, (SELECT count(*) FROM comments) FROM issues")" \
-  "ok: 2,2" "conflict: 2,2"
+assert_one_of "$(get_outcome b sync --on-conflict ours): $(query_rows b "SELECT comment_count, (SELECT count(*) FROM comments) FROM issues")" "ok: 2,2"

@@ -11,6 +11,10 @@ sync_clones a late
 [ -n "${CONTROL:-}" ] || run_command a remote retire-version 1
 commit_sql b "UPDATE t SET title = 'new'"
 commit_sql c "UPDATE t SET total = total + 20"
-try_command c sync --on-conflict ours
-try_command b sync
-assert_one_of "$(get_outcome b sync --on-conflict ours): $(query_remote "SELECT title, total FROM t")" "ok: new,120" "conflict: old,120"
+# The update cannot win against the retired delete, so statements write the row again.
+[ -n "${CONTROL:-}" ] || require_stop c "existence t 1" sync --on-conflict ours
+try_command c sync
+run_command c resolve --sql "INSERT INTO t VALUES ('1', 'old', 120)"
+sync_clones c
+try_command b sync || run_command b resolve --sql "UPDATE t SET title = 'new'"
+assert_one_of "$(get_outcome b sync): $(query_remote "SELECT title, total FROM t")" "ok: new,120"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# The delete of a parent can be reverted after a third clone has deleted its child directly, also if the
-# cascade had won against a retired edit. CONTROL=1 leaves the retirement out.
+# A revert of the delete of a parent does not restore a child that a third clone has deleted directly. That clone lacked a
+# retired edit of the child, so the revert is refused, and a statement restores the parent. CONTROL=1 leaves the retirement out.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
   CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE, body TEXT)" \
@@ -12,8 +12,16 @@ run_command c migrate
 sync_clones a c b
 [ -n "${CONTROL:-}" ] || run_command a remote retire-version 1
 commit_sql a "DELETE FROM issues"
+# The delete cannot win against the retired edit, so it is discarded and repeated.
+if [ -z "${CONTROL:-}" ]; then
+  require_stop a "existence comments 1" sync --on-conflict ours
+  require_discards a "comments 1;issues 1" sync --on-conflict theirs
+  commit_sql a "DELETE FROM issues"
+fi
 delete_id=$(get_head_id a)
 run_command a sync --on-conflict ours
 push_sql c "DELETE FROM comments"
 sync_clones a
-assert_one_of "$(get_outcome a revert "$delete_id"): $(query_rows a "SELECT title, (SELECT count(*) FROM comments) FROM issues")" "ok: old,0"
+outcome=$(get_outcome a revert "$delete_id")
+[ "$outcome" = ok ] || push_sql a "INSERT INTO issues VALUES (1, 'old')"
+assert_one_of "$outcome: $(query_rows a "SELECT title, (SELECT count(*) FROM comments) FROM issues")" "$([ -n "${CONTROL:-}" ] && echo ok || echo conflict): old,0"

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
-# Promise (merging.md#undoing-commits, MRG-15): a revert retracts every write of its commit. Two clones delete one parent, and both revert.
-# Both reverts succeed, but the child stays deleted if the first cascade had won against a retired edit.
-# Cause: retract_repeated_cascades keeps the repeated delete while another delete is live, and the revert of that one does not retract it.
+# Two clones delete one parent, and both revert. The child returns with it, also if the cascades had met a retired edit.
 # CONTROL=1 leaves the retirement out.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
@@ -16,13 +14,20 @@ sync_clones a c b
 declare -A delete_ids
 for clone in a c; do
   commit_sql $clone "DELETE FROM issues"
+  # The delete cannot win against the retired edit, so it is discarded and repeated.
+  if [ -z "${CONTROL:-}" ]; then
+    require_stop $clone "existence comments 1" sync --on-conflict ours
+    require_discards $clone "comments 1;issues 1" sync --on-conflict theirs
+    commit_sql $clone "DELETE FROM issues"
+  fi
   delete_ids[$clone]=$(get_head_id $clone)
-  run_command $clone sync --on-conflict ours
 done
+run_command a sync --on-conflict ours
+run_command c sync --on-conflict ours
 outcomes=
 for clone in a c; do
   sync_clones $clone
   outcomes+="$(get_outcome $clone revert "${delete_ids[$clone]}") "
   sync_clones $clone
 done
-assert_one_of "$outcomes$(query_remote "SELECT count(*), (SELECT count(*) FROM comments) FROM issues")" "ok ok 1,1" "conflict ok 0,0"
+assert_one_of "$outcomes$(query_remote "SELECT count(*), (SELECT count(*) FROM comments) FROM issues")" "ok ok 1,1"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (merging.md): under ON DUPLICATE KEEP, the inserts of resolutions of different commits are separate rows.
+# Under ON DUPLICATE KEEP, the inserts of two resolutions never become one row. They conflict, and the repeated one is a second row.
 # CONTROL=1 leaves out the second write to the event.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
@@ -12,5 +12,8 @@ for clone in b c; do
   try_command $clone resolve --sql "UPDATE issues SET title = 'both' WHERE id = 1; INSERT INTO events (kind) VALUES ('resolving')"
   run_command $clone resolve --sql "UPDATE issues SET title = 'both' WHERE id = 2$edit"
 done
-sync_clones b c
+sync_clones b
+require_stop c "existence events"
+run_command c resolve --theirs
+push_sql c "INSERT INTO events (kind) VALUES ('resolving')$edit"
 assert_one_of "$(query_remote "SELECT count(*) FROM events")" 2

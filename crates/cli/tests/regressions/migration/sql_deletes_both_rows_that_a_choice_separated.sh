@@ -13,9 +13,6 @@ publish_migration a "CREATE UNIQUE INDEX by_name ON issues (name);
 push_sql a "INSERT INTO issues (name, title, views) VALUES ('a', '$title', 0)"
 push_sql a "UPDATE issues SET title = 'new'"
 [ "$(deliver_commits b)" = conflict ] || fail_setup "the sync has no conflict"
-try_command b resolve --ours
-if [ "$(get_outcome b resolve --sql "DELETE FROM issues WHERE title = 'new'")" != ok ]; then
-  run_command b resolve --ours
-fi
+require_discards b "issues;issues;issues title" resolve --ours
 run_command b sync
 assert_one_of "$(query_remote "SELECT title, views FROM issues")" "old,4"

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::resolve::ConflictedMerge;
-use anabranch_history::{Conflict, ConflictKind, Side};
+use anabranch_history::{Conflict, ConflictKind, Side, WriteTarget};
 use anabranch_sql::{RowSource, Transaction};
 use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableSchema};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use super::require_side;
 use crate::merging::choice::is_cell_conflict;
@@ -22,8 +22,8 @@ pub(super) enum Decision {
     Choose(Side),
     /// They write the cells at `indexes` of the first row. `is_complete` tells whether those are all.
     Assign { indexes: Vec<usize>, is_complete: bool },
-    /// They change a row that violates a constraint.
-    Correct,
+    /// They change a row that violates a constraint, and in it the `MERGE SUM` cells `counters`.
+    Correct { counters: Vec<WriteTarget> },
 }
 
 /// The runs of the statements on the merged rows, and on those of the side that they do not show.
@@ -202,7 +202,20 @@ impl<'a> StatementRuns<'a> {
                 }
             }
         }
-        Ok(self.changes_any_row(&conflict.rows)?.then_some(Decision::Correct))
+        let mut counters = Vec::new();
+        for row in &conflict.rows {
+            let RowStates { before: Some(before), after: Some(after), .. } = self.read_row(row)?
+            else {
+                continue;
+            };
+            let key = WriteTarget::from_key(conflict.version, row.clone());
+            let columns =
+                izip!(&self.start.schema.require_table(row.table)?.columns, before, after);
+            let changed =
+                columns.filter(|it| it.0.merge_rule == Some(MergeRule::Sum) && it.1 != it.2);
+            counters.extend(changed.map(|(column, ..)| key.with_column(Some(column.id))));
+        }
+        Ok(self.changes_any_row(&conflict.rows)?.then_some(Decision::Correct { counters }))
     }
 
     fn get_shown_side(&self) -> Side {

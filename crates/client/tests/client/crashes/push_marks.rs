@@ -113,13 +113,14 @@ fn check_killed_pushes(check: impl Fn(&Host)) {
 }
 
 #[test]
-fn theirs_against_a_commit_in_doubt_does_not_oppose_a_concurrent_ours() {
+fn theirs_against_a_commit_in_doubt_conflicts_with_a_concurrent_ours() {
     check_killed_pushes(|host| {
         let [victim, a, b] = [VICTIM, "a", "b"].map(|name| host.open_clone(name).unwrap());
         victim.pull(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
-        // Another branch makes `ours` retract the losing write.
         b.create_branch("other", None, false).unwrap();
         b.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+        b.sync();
+        take_their_title(&victim);
         for clone in [&b, &victim, &a] {
             clone.sync();
             assert_eq!(clone.query(TITLE_QUERY), "b");
@@ -128,14 +129,26 @@ fn theirs_against_a_commit_in_doubt_does_not_oppose_a_concurrent_ours() {
 }
 
 #[test]
-fn ours_for_a_commit_in_doubt_merges_with_an_equal_write() {
+fn ours_for_a_commit_in_doubt_conflicts_with_an_overwrite_of_the_losing_write() {
     check_killed_pushes(|host| {
         let [victim, a] = [VICTIM, "a"].map(|name| host.open_clone(name).unwrap());
         assert_fails(victim.try_sync(), ErrorCode::Conflict);
         victim.resolve(Side::Ours, None, &[]).unwrap();
         victim.sync();
         commit_title(&a, VICTIM);
+        take_their_title(&a);
         a.sync();
         assert_eq!(a.query(TITLE_QUERY), VICTIM);
     });
+}
+
+/// Asserts that a sync of `clone` stops at the title and changes no row, and resolves that with `theirs`.
+fn take_their_title(clone: &TestClone) {
+    let root = clone.get_root();
+    assert_fails(clone.try_sync(), ErrorCode::Conflict);
+    assert_eq!(clone.get_root(), root);
+    let conflicts = clone.list_conflicts().unwrap().into_iter().map(|it| it.message);
+    let expected = "row id = 'a' of issues has concurrent writes to title";
+    assert_eq!(Vec::from_iter(conflicts), [expected]);
+    assert_eq!(clone.resolve(Side::Theirs, None, &[]).unwrap().remaining_count, 0);
 }

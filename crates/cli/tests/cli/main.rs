@@ -12,6 +12,7 @@ mod permissions;
 mod pin_conversion;
 mod regression_runner;
 mod released_history;
+mod released_resolutions;
 mod remote_failures;
 mod rollback;
 mod serve;

@@ -101,6 +101,7 @@ impl Restore {
                     let mut amendments = amended.into_iter().flat_map(|it| it.get_amendments());
                     if target.column.is_none() && amendments.any(|it| self.is_discarded(&it.0)) {
                         let retraction = RestoredWrite::new(write, target, AmendmentKind::Retract);
+                        let is_contested = self.is_discarded(&write.stamp);
                         writes.push(RestoredWrite { is_contested, ..retraction });
                     }
                 }

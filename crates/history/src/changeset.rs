@@ -1,6 +1,5 @@
 //! What a commit writes, and what its author saw underneath each write.
 
-mod equal_rows;
 mod key_updates;
 mod metadata;
 

@@ -12,7 +12,6 @@ mod amendment;
 mod assignment;
 mod base_view;
 mod branch;
-mod cascade_marks;
 mod changeset;
 mod claim_guard;
 mod commit;

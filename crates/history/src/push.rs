@@ -12,7 +12,7 @@ use itertools::Itertools;
 
 use crate::{
     Branch, ClaimGuard, Commit, Conflict, Entry, History, HistoryError, MergeOutcome, MergeRequest,
-    PreparedMerge, Result, SeparationOptions, TableWrites, Upgrade, WriteIndex,
+    PreparedMerge, Result, TableWrites, Upgrade, WriteIndex,
 };
 
 /// A push with more listed row writes than this delays other pushes noticeably.
@@ -205,14 +205,12 @@ impl History {
         let commits =
             pushes.iter().flat_map(|push| push.commits.iter().map(|c| (c.clone(), push.token_id)));
         let (commits, token_ids): (Vec<_>, Vec<_>) = commits.unzip();
-        let separation = SeparationOptions::for_remote(branch, is_expensive);
         let request = MergeRequest {
             commits: &commits,
             token_ids: &token_ids,
             staged,
             prepared: pushes.first().and_then(|push| push.prepared.as_ref()),
             time,
-            separation: (!self.uses_guard()).then_some(&separation),
             claim_guard: pushes.first().and_then(|push| push.claim_guard.as_ref()),
             checks_late_commits: true,
             ..MergeRequest::default()
@@ -222,11 +220,11 @@ impl History {
             let context = self.get_context().clone().with_work_limit(EXPENSIVE_MIGRATION_WORK);
             history = history.with_context(context);
         }
-        let merge = |request| match history.merge_and_separate(branch, index, request) {
+        let merge = |request| match history.merge(branch, index, request) {
             _ if history.get_context().is_work_limit_exceeded() => {
                 Err(HistoryError::ExpensiveCheck)
             }
-            result => result.map(|(outcome, _)| outcome),
+            result => result,
         };
         let outcome = merge(request)?;
         if let (MergeOutcome::Merged(_), Some((claim, commits))) = (&outcome, commits.split_last())

@@ -6,10 +6,9 @@ mod writes;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
-use anabranch_sql::{ReadColumns, ReadLog, RowOrigin};
+use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_table::{
-    ColumnId, ForeignKeyAction, Key, RowChange, RowId, SchemaVersion, Snapshot, TableSchema,
-    diff_rows,
+    ColumnId, ForeignKeyAction, Key, RowChange, SchemaVersion, Snapshot, TableSchema, diff_rows,
 };
 use anabranch_tree::{LayeredTree, Tree, persist_trees};
 use itertools::Itertools;
@@ -142,9 +141,6 @@ pub(crate) fn list_relative_columns(
             let keys = keys.filter(|key| key.on_delete == ForeignKeyAction::Cascade);
             keys.flat_map(|key| &key.columns).copied().sorted().dedup().collect()
         }
-        RowDelta::Delete(_) if ReadColumns::is_direct_delete(read_columns) => {
-            vec![ReadColumns::DIRECT_DELETE]
-        }
         _ => delta.select_written_columns(read_columns),
     }
 }
@@ -240,29 +236,7 @@ impl History {
         edited: &Snapshot,
         reads: &ReadLog,
     ) -> Result<Option<Changeset>> {
-        if self.uses_guard() {
-            return writes::record_changeset(self, branch, edited, reads);
-        }
-        let version = edited.schema.version;
-        let head = self.get_head_at(branch, version)?;
-        let (mut tables, mut budget) = (Vec::new(), ListBudget::new(edited.schema.tables.len()));
-        for table in edited.schema.tables.values().filter(|table| !table.is_local) {
-            let (before, after) = (head.get_rows_tree(table.id), edited.get_rows_tree(table.id));
-            if before.has_equal_entries(self.get_nodes(), &after)? {
-                continue;
-            }
-            let base = BaseView::new(self, branch, version, table)?;
-            let recorder = TableRecorder::new(base, &head, edited, reads);
-            let changes = list_row_changes(self, table, &before, &after)?;
-            let listed = changes.map(|it| recorder.record_writes(&it)).transpose()?;
-            let writes = match listed.filter(|writes| budget.try_add(writes)) {
-                Some(writes) => TableWrites::Rows(writes),
-                None => TableWrites::Bulk(recorder.record_bulk_write()?),
-            };
-            tables.push((table.id, writes));
-        }
-        tables.sort_by_key(|(table, _)| *table);
-        Ok((!tables.is_empty()).then_some(Changeset { version, tables }))
+        writes::record_changeset(self, branch, edited, reads)
     }
 
     /// Appends a commit that descends from every commit of `branch` and writes only the changeset
@@ -307,84 +281,4 @@ impl History {
         branch.append_entries(self.get_nodes(), &[entry])?;
         Ok(branch)
     }
-}
-
-/// Turns the edits of one table into writes.
-pub(crate) struct TableRecorder<'a> {
-    base: BaseView<'a>,
-    before: LayeredTree,
-    after: LayeredTree,
-    reads: &'a ReadLog,
-}
-
-impl<'a> TableRecorder<'a> {
-    /// `reads` describes the statements that turned `head` into `edited`.
-    pub fn new(base: BaseView<'a>, head: &Snapshot, edited: &Snapshot, reads: &'a ReadLog) -> Self {
-        let [before, after] = [head, edited].map(|rows| rows.get_rows_tree(base.table.id));
-        Self { base, before, after, reads }
-    }
-
-    pub fn record_write(&self, key: &Key, delta: RowDelta) -> Result<RowWrite> {
-        let (nodes, table) = (self.base.lineage.history.get_nodes(), self.base.table);
-        let row = RowId { table: table.id, key: key.clone() };
-        let mut columns = list_columns(table, &self.reads.get_read_columns(&row));
-        let mut original_key = None;
-        match self.reads.get_origin(&row) {
-            Some(RowOrigin::Key(key)) if self.before.contains_key(nodes, key)? => {
-                original_key = Some(key.clone());
-            }
-            // The row is new, even if it or another row has moved to this key.
-            Some(_) => columns.retain(|column| !table.primary_key.contains(column)),
-            None => {}
-        }
-        let write = record_delta(&self.base, key, delta, &columns)?;
-        let has_moved_row =
-            write.kind.is_key_update() && !matches!(write.delta, RowDelta::Delete(_));
-        Ok(RowWrite { original_key: original_key.filter(|_| has_moved_row), ..write })
-    }
-
-    fn record_writes(&self, changes: &[RowChange]) -> Result<Vec<RowWrite>> {
-        let mut writes = Vec::with_capacity(changes.len());
-        for RowChange { key, before, after } in changes {
-            let delta = RowDelta::compute(self.base.table, before.as_ref(), after.as_ref());
-            writes.extend(delta.map(|delta| self.record_write(key, delta)).transpose()?);
-        }
-        Ok(writes)
-    }
-
-    pub fn record_bulk_write(&self) -> Result<BulkWrite> {
-        let (nodes, table) = (self.base.lineage.history.get_nodes(), self.base.table);
-        let columns = list_columns(table, &self.reads.get_table_columns(table.id));
-        let (before, after) = (self.before.clone(), self.after.clone());
-        let (mut write, mut marked) =
-            (record_bulk_write(&self.base, before, after, columns)?, Vec::new());
-        if write.has_only_key_updates() {
-            return Ok(write);
-        }
-        for key in self.reads.list_former_keys(table.id) {
-            if let Some(delta) = write.find_delta(nodes, table, key)? {
-                // Only the key, the kind and the original key are kept, and rows can be large.
-                let RowWrite { key, kind, original_key, .. } = self.record_write(key, delta)?;
-                let empty = RowWrite::from_delta(key, RowDelta::Update(Vec::new()));
-                marked.push(RowWrite { kind, original_key, ..empty });
-            }
-        }
-        write.add_key_updates(nodes, &marked)?;
-        if write.key_updates.is_empty()
-            && !write.read_columns.contains(&ReadColumns::LEGACY_FORMER_KEY)
-        {
-            write.read_columns.retain(|column| !table.primary_key.contains(column));
-        }
-        Ok(write)
-    }
-}
-
-/// Returns the columns of `read`. A primary key column among them was assigned.
-fn list_columns(table: &TableSchema, read: &ReadColumns) -> Vec<ColumnId> {
-    let filter = read.filter.iter().filter(|column| !table.primary_key.contains(column));
-    let is_recorded = |column: &ColumnId| match *column {
-        ReadColumns::DELETED_PARENT => read.has_unequal_insert(),
-        column => column != ReadColumns::UNEQUAL_INSERT,
-    };
-    filter.chain(&read.assignment).copied().filter(is_recorded).sorted().dedup().collect()
 }

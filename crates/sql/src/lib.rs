@@ -47,10 +47,10 @@ pub use evaluator::{
 pub use extension::{ExternalFunction, ExternalRows, ExternalTable, UsedColumns};
 pub use operation_log::{LinkedCells, OperationLog, OperationRecorder, RowSource};
 pub use range_set::{MAX_RANGE_COUNT, RangeSet};
-pub use read_log::{ReadColumns, ReadLog, RowOrigin};
+pub use read_log::{ReadColumns, ReadLog};
 pub use read_set::{ReadSet, Scan, TableReads};
 pub use recent_deletes::RecentDeletes;
 pub use result::{Description, Outcome, ResultColumn, ResultSet, RowSink};
 pub use sqlite::{DETERMINISTIC_FUNCTIONS, require_pinned_sqlite};
 pub use statement::{Statement, StatementKind, parse_statements};
-pub use transaction::{Transaction, UnchangedRows, UncommittedChanges};
+pub use transaction::{Transaction, UnchangedRows};

@@ -8,5 +8,3 @@ pub const MAX_STATEMENT_BYTES: usize = 128 << 20;
 pub const MAX_COMPUTED_VALUE_BYTES: usize = 512 << 20;
 /// The number of times that `ON UPDATE` actions may cause further updates.
 pub const MAX_CASCADE_UPDATE_ROUNDS: usize = 1000;
-/// The total length of the primary keys that uncommitted changes pass to rows with equal cells.
-pub const MAX_EQUAL_ROW_KEY_BYTES: usize = 16 << 20;

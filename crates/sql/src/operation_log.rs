@@ -8,8 +8,8 @@
 use std::collections::BTreeSet;
 
 use anabranch_base::{decode, encode};
-use anabranch_table::{ColumnId, Key, RowId, Snapshot, TableId};
-use anabranch_tree::{BufferedTree, LayeredTree, NodeStore, VisitTrees};
+use anabranch_table::{ColumnId, Key, KeyRange, RowId, Snapshot, TableId};
+use anabranch_tree::{BufferedTree, Direction, LayeredTree, NodeStore, VisitTrees};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -90,6 +90,13 @@ impl OperationLog {
         nodes: &NodeStore,
     ) -> impl Iterator<Item = Result<[LinkedCells; 2]>> + use<> {
         self.links.scan(nodes).into_entries().map(|entry| decode_entry(&entry?.0))
+    }
+
+    /// Returns whether an `ON DELETE` action has run for `row` of the start.
+    pub fn has_delete_action(&self, nodes: &NodeStore, row: &RowId) -> Result<bool> {
+        let cause = LinkedCells { row: row.clone(), columns: Vec::new() };
+        let range = KeyRange::from_encoded_prefix(&encode(&cause));
+        Ok(range.open_cursor(nodes, &self.links, Direction::Forward).next()?.is_some())
     }
 
     /// Extends this log, which leads from the first of `snapshots` to the second, by `later`, which leads

@@ -33,15 +33,6 @@ pub(crate) struct ForkReads {
     pub(crate) running: Vec<Arc<ReadSet>>,
 }
 
-/// Describes the earlier transactions that one commit will share with a transaction.
-#[derive(Clone)]
-pub struct UncommittedChanges {
-    /// The rows before those transactions.
-    pub committed_rows: Snapshot,
-    /// What they have read.
-    pub reads: Arc<dyn AsRef<ReadLog> + Send + Sync>,
-}
-
 /// A snapshot and the writes made to it. A statement changes it entirely or not at all, and a clone
 /// of it is a savepoint.
 #[derive(Clone)]
@@ -65,8 +56,8 @@ pub struct Transaction {
     pub has_stored_chunks: bool,
     /// Whether `snapshot` has the rows of local tables. That of a revision lacks them.
     pub has_local_rows: bool,
-    /// Set by a caller whose commits can span several transactions.
-    pub uncommitted_changes: Option<UncommittedChanges>,
+    /// What the earlier transactions have read that one commit will share with this one.
+    pub uncommitted_reads: Option<Arc<dyn AsRef<ReadLog> + Send + Sync>>,
     /// Recorded only if the caller sets `Some`, and there is a `read_set`.
     pub unchanged_rows: Option<UnchangedRows>,
     fork_reads: Arc<Mutex<ForkReads>>,
@@ -97,7 +88,7 @@ impl Transaction {
             hidden_keys,
             has_stored_chunks: false,
             has_local_rows: true,
-            uncommitted_changes: None,
+            uncommitted_reads: None,
             unchanged_rows: None,
             fork_reads: Arc::default(),
             is_recording_fork: false,
@@ -152,7 +143,7 @@ impl Transaction {
 
     /// Returns the logs of the statements since the last commit.
     pub(crate) fn list_read_logs(&self) -> impl Iterator<Item = &ReadLog> {
-        let earlier = self.uncommitted_changes.iter().map(|it| (*it.reads).as_ref());
+        let earlier = self.uncommitted_reads.iter().map(|reads| (**reads).as_ref());
         earlier.chain([&self.reads])
     }
 

@@ -14,10 +14,7 @@ use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{
     Assignment, Branch, Changeset, Conflict, HistoryError, TableWrites, WriteKind,
 };
-use anabranch_sql::{
-    Engine, ReadLog, ResultSet, SqlError, StatementKind, Transaction, UncommittedChanges,
-    parse_statements,
-};
+use anabranch_sql::{Engine, ResultSet, SqlError, StatementKind, Transaction, parse_statements};
 use anabranch_table::{MergeRule, Row, RowChange, RowId, Snapshot, TableSchema, Value};
 use itertools::{Itertools, izip};
 
@@ -89,8 +86,6 @@ impl Merging<'_> {
         let mut synced = rows.clone();
         Arc::make_mut(&mut synced.schema).tables.retain(|_, table| !table.is_local);
         let mut transaction = Transaction::new(synced, &self.update.state.id.0);
-        let (committed_rows, reads) = (transaction.snapshot.clone(), Arc::new(ReadLog::default()));
-        transaction.uncommitted_changes = Some(UncommittedChanges { committed_rows, reads });
         transaction.read_set.get_or_insert_default().assigned_cells = Some(BTreeMap::new());
         for statement in parse_statements(sql)? {
             if !matches!(statement.kind(), StatementKind::Dml(_)) {

@@ -11,8 +11,7 @@ use anabranch_history::{
     MergeOutcome, MergeRequest, Parent, ReplacedCommit, RowDelta, SeparationOptions, TableWrites,
     WriteKind, compute_copy_identity,
 };
-use anabranch_sql::{ReadColumns, ReadLog, RowOrigin};
-use anabranch_table::RowId;
+use anabranch_sql::ReadColumns;
 use itertools::Itertools;
 
 use super::list_shared_commits;
@@ -153,55 +152,29 @@ pub(crate) fn set_uncommitted_changes(
     workspace.set_synced_rows(&history.get_head(&merged)?).map(Ok)
 }
 
-/// Logs in the working set the columns that `commit` both read and wrote, and the rows that it moved,
-/// so that the same edits are recorded as the same writes.
+/// Logs in the working set the columns that `commit` both read and wrote, and its operations, so that
+/// the same edits are recorded as the same writes.
 pub(crate) fn record_reads(commit: &Commit, workspace: &mut Workspace) -> Result<()> {
-    let to_read = |columns: &[_]| {
-        let insert =
-            columns.contains(&ReadColumns::DELETED_PARENT).then_some(ReadColumns::UNEQUAL_INSERT);
-        ReadColumns {
-            assignment: columns.iter().copied().chain(insert).collect(),
-            ..ReadColumns::default()
-        }
+    let to_read = |columns: &[_]| ReadColumns {
+        assignment: columns.iter().copied().collect(),
+        ..ReadColumns::default()
     };
-    let (nodes, earlier) = (workspace.stores.get_nodes(), &workspace.get_working_set().reads);
-    let mut reads = ReadLog::default();
-    for &(table, ref writes) in commit.changesets.iter().flat_map(|changeset| &changeset.tables) {
-        match writes {
-            TableWrites::Bulk(write) => {
-                reads.record_table_read(table, &to_read(&write.read_columns));
-                for entry in write.list_key_updates(nodes) {
-                    let (key, original_key) = entry?;
-                    let row = RowId { table, key };
-                    reads.record_equal_row(row.clone());
-                    reads.record_key_acquisition(row, original_key.map(RowOrigin::Key));
+    let (history, head) = (workspace.get_history().clone(), workspace.get_head().clone());
+    let reads = &mut workspace.edit_working_set().reads;
+    for changeset in &commit.changesets {
+        for &(table, ref writes) in &changeset.tables {
+            match writes {
+                TableWrites::Bulk(write) => {
+                    reads.record_table_read(table, &to_read(&write.read_columns))
                 }
-            }
-            TableWrites::Rows(writes) => {
-                for write in writes {
-                    reads.record_read(table, &write.key, &to_read(&write.list_logged_columns()));
-                    let row = RowId { table, key: write.key.clone() };
-                    if write.kind == WriteKind::FormerKey {
-                        reads.record_equal_row(row.clone());
-                    }
-                    if let Some(key) = &write.original_key {
-                        reads.record_key_acquisition(row, Some(RowOrigin::Key(key.clone())));
-                    } else if matches!(
-                        (write.kind, &write.delta),
-                        (WriteKind::Edit, RowDelta::Insert(_))
-                    ) && earlier.is_tracking_key(&row)
-                    {
-                        reads.record_key_acquisition(row, Some(RowOrigin::Inserted));
+                TableWrites::Rows(writes) => {
+                    for write in writes {
+                        reads.record_read(table, &write.key, &to_read(&write.relative_columns));
                     }
                 }
             }
         }
-    }
-    let (history, head) = (workspace.get_history().clone(), workspace.get_head().clone());
-    let log = &mut workspace.edit_working_set().reads;
-    log.merge(&reads);
-    for changeset in &commit.changesets {
-        history.replay_operations(&head, changeset, &mut log.operations)?;
+        history.replay_operations(&head, changeset, &mut reads.operations)?;
     }
     Ok(())
 }

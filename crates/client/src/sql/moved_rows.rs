@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anabranch_history::{Commit, HistoryError, RowDelta, TableWrites};
-use anabranch_sql::{ReadColumns, ReadLog, RecentDeletes};
+use anabranch_sql::{ReadLog, RowSource};
 use anabranch_table::{ForeignKey, RowChange, RowId, Snapshot, TableSchema, Value};
 use anabranch_tree::{Direction, NodeStore};
 use itertools::Itertools;
@@ -38,27 +38,20 @@ impl<'a> MovedRows<'a> {
     /// `edited` and whose log is `reads`, has given to another row.
     pub fn check_concurrent_references(&self, edited: &Snapshot, reads: &ReadLog) -> Result<()> {
         let (nodes, [original, latest]) = (self.states[0].stores.get_nodes(), self.snapshots);
+        let log = &reads.operations;
         for table in edited.schema.tables.values() {
-            let mut changes = original.diff_table(nodes, table, latest).peekable();
-            let reuses = (table.foreign_keys.iter())
-                .map(|key| may_reuse_value(nodes, [original, edited], reads, key));
-            if table.foreign_keys.is_empty()
-                || changes.peek().is_none()
-                || !reuses.process_results(|mut it| it.contains(&true))?
-            {
+            let is_released =
+                |key: &ForeignKey| log.get_released_tables().contains(&key.parent_table);
+            if !table.foreign_keys.iter().any(is_released) {
                 continue;
             }
-            for batch in &changes.chunks(BATCH_ROW_COUNT) {
+            for batch in &original.diff_table(nodes, table, latest).chunks(BATCH_ROW_COUNT) {
                 let batch: Vec<RowChange> = batch.try_collect()?;
                 check_holders([nodes; 2], [original, edited], table, &batch, |row| {
-                    let columns = reads.get_read_columns(row);
-                    Ok(columns.has_former_key()
-                        || columns.assignment.contains(&ReadColumns::DELETED_PARENT)
-                        || (reads
-                            .deleted_parents
-                            .may_contain_since(&RecentDeletes::default(), row)
-                            && original.get_row(nodes, row.table, &row.key)?
-                                != edited.get_row(nodes, row.table, &row.key)?))
+                    let get_row = |rows: &Snapshot| rows.get_row(nodes, row.table, &row.key);
+                    let is_changed = get_row(original)? != get_row(edited)?;
+                    Ok(find_other_source(nodes, reads, row, is_changed)?.is_some()
+                        || log.has_delete_action(nodes, row)?)
                 })?;
             }
         }
@@ -67,13 +60,6 @@ impl<'a> MovedRows<'a> {
 
     /// Returns whether a key update or a delete that only one state has may concern the key of `row`.
     fn has_moved(&mut self, row: &RowId) -> Result<bool> {
-        let describe_key = |reads: &'a ReadLog| {
-            (reads.get_read_columns(row).has_former_key(), reads.get_origin(row))
-        };
-        let [old, new] = self.states.map(|it| describe_key(&it.get_working_set().reads));
-        if old != new {
-            return Ok(true);
-        }
         let nodes = self.states[1].stores.get_nodes();
         let [old_row, new_row] = [0, 1].map(|index| {
             self.snapshots[index].get_row(
@@ -83,6 +69,17 @@ impl<'a> MovedRows<'a> {
             )
         });
         let is_changed = old_row? != new_row?;
+        let [old, new] = self.states.map(|state| {
+            find_other_source(
+                state.stores.get_nodes(),
+                &state.get_working_set().reads,
+                row,
+                is_changed,
+            )
+        });
+        if old? != new? {
+            return Ok(true);
+        }
         let [old, new] = self.states.map(|it| &it.state.deleted_parents);
         if is_changed && new.may_contain_since(old, row) {
             return Ok(true);
@@ -106,13 +103,16 @@ impl<'a> MovedRows<'a> {
                             let index = writes.binary_search_by(|write| write.key.cmp(&row.key));
                             index.is_ok_and(|it| {
                                 is_amended
-                                    || writes[it].kind.is_key_update()
+                                    || writes[it].kind.is_reusing_key()
                                     || is_delete(&writes[it].delta)
                             })
                         }
                         TableWrites::Bulk(write) => {
                             (is_amended && is_changed)
                                 || write.is_key_update(nodes, &row.key)?
+                                || write
+                                    .find_metadata(nodes, &row.key)?
+                                    .is_some_and(|it| it.kind.is_reusing_key())
                                 || write.before.contains_key(nodes, &row.key)?
                                     && !write.after.contains_key(nodes, &row.key)?
                         }
@@ -174,32 +174,19 @@ pub(super) fn check_holders(
     Ok(())
 }
 
-/// Returns whether the changes between `snapshots`, which `reads` describes, may give a value that
-/// `key` refers to to another row.
-fn may_reuse_value(
+/// Returns where the row with the key of `row` came from, if `reads` gives that key to another row. An
+/// insert does so only if it `is_changed`.
+fn find_other_source(
     nodes: &NodeStore,
-    snapshots: [&Snapshot; 2],
     reads: &ReadLog,
-    key: &ForeignKey,
-) -> Result<bool> {
-    let parent = snapshots[0].schema.require_table(key.parent_table)?;
-    let columns = reads.get_table_columns(parent.id);
-    if columns.has_former_key()
-        || columns.assignment.contains(&ReadColumns::DELETED_PARENT)
-        || !reads.deleted_parents.is_empty()
-        || !reads.list_former_keys(parent.id).is_empty()
-    {
-        return Ok(true);
-    }
-    let (mut has_release, mut has_acquisition) = (false, false);
-    for change in snapshots[0].diff_table(nodes, parent, snapshots[1]) {
-        let RowChange { before, after, .. } = change?;
-        if parent.has_changed_cells(&key.parent_columns, before.as_ref(), after.as_ref()) {
-            has_release |= before.is_some();
-            has_acquisition |= after.is_some();
-        }
-    }
-    Ok(has_release && has_acquisition)
+    row: &RowId,
+    is_changed: bool,
+) -> Result<Option<RowSource>> {
+    Ok(Some(reads.operations.find_source(nodes, row)?).filter(|source| match source {
+        RowSource::Key(key) => *key != row.key,
+        RowSource::Inserted => is_changed,
+        RowSource::Unknown => true,
+    }))
 }
 
 /// Returns the commits, stashed or not, that only one of `states` has.
@@ -237,7 +224,7 @@ fn may_release_keys(commit: &Commit) -> bool {
     !commit.amendments.is_empty()
         || tables.any(|(_, writes)| match writes {
             TableWrites::Rows(rows) => {
-                writes.has_former_keys() || rows.iter().any(|it| is_delete(&it.delta))
+                rows.iter().any(|it| it.kind.is_reusing_key() || is_delete(&it.delta))
             }
             TableWrites::Bulk(_) => true,
         })

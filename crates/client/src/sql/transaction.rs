@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_sql::{
-    InterruptHandle, ReadLog, ReadSet, RowOrigin, SqlError, Transaction, UnchangedRows,
-    UncommittedChanges, find_check_violations,
+    InterruptHandle, ReadLog, ReadSet, SqlError, Transaction, UnchangedRows, find_check_violations,
 };
 use anabranch_store::{LayeredStore, WriteGuard};
 use anabranch_table::{
@@ -168,9 +167,7 @@ impl OpenTransaction {
 
     /// Must precede each statement that writes.
     pub fn prepare_write(&mut self) -> Result<()> {
-        let committed_rows = self.start.get_history().get_head(self.start.get_clean_branch())?;
-        self.rows.uncommitted_changes =
-            Some(UncommittedChanges { committed_rows, reads: self.start.clone() });
+        self.rows.uncommitted_reads = Some(self.start.clone());
         if self.update.is_none() && self.guards.is_empty() {
             self.guards = self.start.stores.begin_write()?;
         }
@@ -264,33 +261,14 @@ impl OpenTransaction {
     fn check_unchanged_rows(&self, current: &Workspace) -> Result<()> {
         let (original, latest) = (self.start.get_snapshot()?, current.get_snapshot()?);
         // The log would mark another transaction's row under a key that this one used and left.
-        let tables = original.schema.tables.keys();
-        let former_keys = tables.flat_map(|&table| {
-            self.rows.reads.list_former_keys(table).into_iter().map(move |key| (table, key))
-        });
-        for (table, key) in
-            self.list_unchanged_rows().iter().map(|row| (row.table, &row.key)).chain(former_keys)
-        {
-            let table = &table;
-            if original.get_row(self.start.stores.get_nodes(), *table, key)?
-                != latest.get_row(current.stores.get_nodes(), *table, key)?
+        let nodes = self.start.stores.get_nodes();
+        let used_keys = self.rows.reads.operations.list_sources(nodes).map_ok(|(row, _)| row);
+        for row in self.list_unchanged_rows().iter().cloned().map(Ok).chain(used_keys) {
+            let RowId { table, key } = row?;
+            if original.get_row(nodes, table, &key)?
+                != latest.get_row(current.stores.get_nodes(), table, &key)?
             {
-                return Err(create_changed_row_error(original.schema.require_table(*table)?, key));
-            }
-        }
-        Ok(())
-    }
-
-    /// Logs the rows that an edit without SQL has inserted under keys that uncommitted key updates have used.
-    fn record_inserts_at_former_keys(&mut self) -> Result<()> {
-        let (nodes, before) = (self.start.stores.get_nodes(), self.start.get_snapshot()?);
-        for row in self.start.get_working_set().reads.list_tracked_keys() {
-            if before.schema.get_table(row.table).is_some()
-                && before.get_row(nodes, row.table, &row.key)?.is_none()
-                && self.rows.snapshot.get_row(nodes, row.table, &row.key)?.is_some()
-                && !self.rows.reads.is_tracking_key(&row)
-            {
-                self.rows.reads.record_key_acquisition(row, Some(RowOrigin::Inserted));
+                return Err(create_changed_row_error(original.schema.require_table(table)?, &key));
             }
         }
         Ok(())
@@ -493,7 +471,6 @@ pub(crate) fn edit_rows<T>(
     let mut transaction = OpenTransaction::begin(storage, true, InterruptHandle::default())?;
     let context = transaction.start.get_history().get_context().clone();
     let result = edit(&context, &mut transaction.rows)?;
-    transaction.record_inserts_at_former_keys()?;
     transaction.commit().map(|()| result)
 }
 

@@ -42,9 +42,6 @@ pub(crate) struct WorkingSet {
     pub local_bases: BTreeMap<[ChainHash; 2], LocalTables>,
     /// The removed commits whose writes are in `tables`, and the ID of those edits themselves.
     pub replaced_commits: Vec<ReplacedCommit>,
-    /// Whether an earlier release wrote `reads`, and [`Workspace::load`] has yet to convert it.
-    #[serde(skip)]
-    pub has_pseudocolumns: bool,
 }
 
 /// The trees of the non-empty local tables of one schema.
@@ -77,15 +74,14 @@ impl Record for WorkingSet {
         #[derive(Deserialize)]
         struct MarkedReads(#[serde(deserialize_with = "ReadLog::deserialize_version_2")] ReadLog);
 
-        let older = Self { has_pseudocolumns: true, ..Self::default() };
         if version == 2 {
             let (stashed, tables, MarkedReads(reads), local_tables, local_bases, replaced_commits) =
                 decode(Self::NAME, body)?;
-            let older = Self { replaced_commits, ..older };
+            let older = Self { replaced_commits, ..Self::default() };
             return Ok(Self { stashed, tables, reads, local_tables, local_bases, ..older });
         }
         let (stashed, tables, Reads(reads), local_tables, local_bases) = decode(Self::NAME, body)?;
-        Ok(Self { stashed, tables, reads, local_tables, local_bases, ..older })
+        Ok(Self { stashed, tables, reads, local_tables, local_bases, ..Self::default() })
     }
 }
 
@@ -119,9 +115,7 @@ impl Workspace {
         let working_set = state.working_set.map(|hash| nodes.get_object(&hash)).transpose()?;
         let mut working_set: WorkingSet = working_set.unwrap_or_default();
         working_set.derive_edits_id(&state);
-        if std::mem::take(&mut working_set.has_pseudocolumns) && !working_set.tables.is_empty() {
-            working_set.reads.convert_pseudocolumns(nodes, working_set.tables.keys().copied())?;
-        }
+        working_set.reads.convert_pseudocolumns(nodes, working_set.tables.keys().copied())?;
         let mut workspace = Self {
             stores,
             state,
@@ -320,11 +314,7 @@ impl Workspace {
     pub fn record_commit(&self, content: CommitContent) -> Result<Option<Commit>> {
         let (branch, reads) = (self.get_clean_branch(), &self.working_set.reads);
         let (history, edited) = (self.get_history(), self.get_snapshot()?);
-        let mut changeset = history.record_changeset(branch, &edited, reads)?;
-        if let Some(changeset) = changeset.as_mut().filter(|_| !history.uses_guard()) {
-            history.add_writes_of_equal_rows(branch, &edited, reads, changeset)?;
-            history.unmark_children_of_unchanged_parents(branch, &edited, reads, changeset)?;
-        }
+        let changeset = history.record_changeset(branch, &edited, reads)?;
         Ok(changeset.map(|changeset| {
             let replaced_commits = self.working_set.list_originals(&edited.schema, &changeset);
             let (parents, changesets) = (self.list_parents(), vec![changeset]);

@@ -36,15 +36,6 @@ impl BulkWrite {
         unrecorded.chain(recorded.map_ok(|(key, entry)| (key, entry.original_key)))
     }
 
-    /// Adds those of `writes`, which are in key order, that are parts of key updates.
-    pub(crate) fn add_key_updates(&mut self, nodes: &NodeStore, writes: &[RowWrite]) -> Result<()> {
-        let create_edit = |write: &RowWrite| {
-            Edit::put(write.key.0.clone(), write.original_key.clone().unwrap_or_default().0)
-        };
-        let edits = writes.iter().filter(|it| it.kind.is_key_update()).map(create_edit);
-        self.edit_key_updates(nodes, &edits.collect_vec())
-    }
-
     pub(crate) fn edit_key_updates(&mut self, nodes: &NodeStore, edits: &[Edit]) -> Result<()> {
         if !edits.is_empty() {
             self.key_updates = self.key_updates.apply(nodes, edits)?;

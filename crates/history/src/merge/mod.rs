@@ -27,7 +27,6 @@ mod redirected_writes;
 mod retired_writes;
 mod rewound;
 mod row;
-mod separation;
 mod three_way;
 mod untraced_moves;
 mod update;
@@ -55,7 +54,6 @@ pub(crate) use self::recovery::LostAncestors;
 use self::retired_writes::restore_conflicting_cells;
 use self::rewound::RewoundRows;
 use self::row::RowMerger;
-pub use self::separation::SeparationOptions;
 pub(crate) use self::three_way::merge_cells;
 pub use self::three_way::merge_rows;
 pub(crate) use self::window::visit_entries;
@@ -64,6 +62,7 @@ pub(crate) use self::writes::WriteReader;
 use crate::base_view::LineageView;
 pub(crate) use crate::compute_copy_identity;
 use crate::effect::{BaseEffect, VersionEffect};
+pub use crate::resolve::SeparationOptions;
 use crate::stamp::find_heads;
 use crate::timeline::{
     Layer, RecordBlock, TimelineReader, list_commit_records, list_effect_records,

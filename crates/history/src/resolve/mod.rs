@@ -16,6 +16,7 @@ mod recovery_order;
 mod restore;
 mod revert;
 mod rounds;
+mod separation;
 mod sides;
 mod trials;
 
@@ -30,6 +31,7 @@ use self::duplicates::Moves;
 pub use self::duplicates::compute_copy_identity;
 use self::restore::{Restore, list_amendments};
 pub use self::rounds::{ResolveOptions, ResolvedMerge};
+pub use self::separation::SeparationOptions;
 use crate::{
     Branch, CommitContent, CommitId, Conflicted, History, MergeRequest, Result, Timeline, WriteId,
     WriteTarget,

@@ -3,7 +3,7 @@
 use anabranch_history::ConflictKind::Moved;
 use anabranch_history::{
     Commit, CommitContent, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Parent,
-    PushResult, SeparationOptions,
+    PushResult,
 };
 
 use anabranch_table::SchemaVersion;
@@ -183,10 +183,8 @@ fn reinserts_of_an_identical_row_that_a_log_has_accepted_do_not_conflict() {
         [delete, insert]
     });
     let commits = [newer, late].concat();
-    let separation = SeparationOptions::for_remote(&new.branch, false);
     for (commits, expected) in [(&commits, false), (&append_header(&new, &commits), true)] {
-        let request =
-            MergeRequest { commits, separation: Some(&separation), ..MergeRequest::default() };
+        let request = MergeRequest { commits, ..MergeRequest::default() };
         let outcome = new.history.merge(&new.branch, &LogTimeline::default(), request).unwrap();
         assert_eq!(matches!(outcome, MergeOutcome::Merged(_)), expected);
     }

@@ -23,8 +23,7 @@ const ROWS: &str = "INSERT INTO p VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3);
     INSERT INTO c VALUES (1, 4, 1, NULL), (2, 5, 2, 3), (3, 6, 2, NULL); INSERT INTO g VALUES (1, 7);";
 
 fn create_database() -> Database {
-    let database = Database::new(SCHEMA);
-    Database { history: database.history.clone().with_guard(true), ..database }.execute(ROWS)
+    Database::new(SCHEMA).execute(ROWS)
 }
 
 fn format_row(rows: &Snapshot, RowId { table, key }: &RowId) -> String {
@@ -71,10 +70,13 @@ fn format_writes(database: &Database, sql: &str) -> String {
     changeset.iter().flat_map(|it| list_writes(database, it)).map(format_write).join(", ")
 }
 
-/// Returns the operations of a commit of `sql`. A question mark follows one that is not recorded.
 fn format_operations(database: &Database, sql: &str) -> String {
-    let (commit, rows) =
-        (database.commit(sql), database.history.get_head(&database.branch).unwrap());
+    format_commit_operations(database, &database.commit(sql))
+}
+
+/// Returns the operations of `commit`. A question mark follows one that is not recorded.
+fn format_commit_operations(database: &Database, commit: &CommitContent) -> String {
+    let rows = database.history.get_head(&database.branch).unwrap();
     let format_operation = |Operation { targets, is_recorded, .. }| {
         let mut names = targets.iter().map(|target| {
             let table = rows.schema.get_table(target.row.table).unwrap();
@@ -83,7 +85,7 @@ fn format_operations(database: &Database, sql: &str) -> String {
         });
         names.join(" ") + if is_recorded { "" } else { "?" }
     };
-    let operations = database.history.list_operations(&database.branch, &commit).unwrap();
+    let operations = database.history.list_operations(&database.branch, commit).unwrap();
     operations.into_iter().map(format_operation).sorted().join(", ")
 }
 
@@ -204,13 +206,22 @@ fn operations_above_the_limit_become_one_that_is_not_recorded() {
 #[test]
 fn an_earlier_release_has_one_operation_for_the_writes_that_actions_can_connect() {
     let database = create_database().execute("INSERT INTO p VALUES (4, 4, 4), (5, 5, 5)");
-    let database = Database { history: database.history.clone().with_guard(false), ..database };
-    for database in [database.with_bulk_writes(), database] {
+    let format_unrecorded = |database: &Database, sql| {
+        let mut content = CommitContent::clone(&database.commit(sql));
+        for (_, writes) in &mut content.changesets[0].tables {
+            match writes {
+                TableWrites::Rows(writes) => writes.iter_mut().for_each(|it| it.metadata = None),
+                TableWrites::Bulk(write) => write.metadata = None,
+            }
+        }
+        format_commit_operations(database, &content)
+    };
+    for database in [&database.with_bulk_writes(), &database] {
         let sql = "DELETE FROM p WHERE id IN (1, 3); UPDATE c SET token = 0";
-        assert_eq!(format_operations(&database, sql), "p1 p3 c1 c2.code g1?");
-        assert_eq!(format_operations(&database, "DELETE FROM p WHERE id > 3"), "");
-        assert_eq!(format_operations(&database, "UPDATE p SET id = 9 WHERE id = 4"), "p4 p9");
+        assert_eq!(format_unrecorded(database, sql), "p1 p3 c1 c2.code g1?");
+        assert_eq!(format_unrecorded(database, "DELETE FROM p WHERE id > 3"), "");
     }
+    assert_eq!(format_unrecorded(&database, "UPDATE p SET id = 9 WHERE id = 4"), "p4 p9");
 }
 
 fn list_parents(database: &Database, sql: &str) -> Vec<String> {
@@ -237,7 +248,6 @@ fn a_reference_records_its_parent_only_if_its_value_does_not_identify_it() {
 fn a_reference_records_the_origins_of_a_migrated_parent() {
     let database =
         Database::new("CREATE TABLE p (id INTEGER PRIMARY KEY, code INTEGER NOT NULL, note TEXT);");
-    let database = Database { history: database.history.clone().with_guard(true), ..database };
     let database = database.execute("INSERT INTO p VALUES (1, 10, NULL)").migrate(
         "ALTER TABLE p SET PRIMARY KEY (code); CREATE TABLE c (id INTEGER PRIMARY KEY, code INTEGER REFERENCES p);",
     );

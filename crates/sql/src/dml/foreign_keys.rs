@@ -17,7 +17,7 @@ use super::row_origins::{OriginId, RowOrigins, TrackedCell, find_revisited_table
 use super::row_writer::{RowWriter, assign_cells};
 use crate::limits::MAX_CASCADE_UPDATE_ROUNDS;
 use crate::violation::create_restrict_violation;
-use crate::{ConflictPolicy, LinkedCells, ReadColumns, ReadLog, RowSource, SqlError};
+use crate::{ConflictPolicy, LinkedCells, ReadLog, RowSource, SqlError};
 
 /// The number of changed rows that are checked at once.
 const CHECK_BATCH_SIZE: usize = 4096;
@@ -328,20 +328,13 @@ impl RowWriter<'_> {
         change: &ParentChange,
     ) -> Result<(), SqlError> {
         let columns: Vec<_> = child.get_column_indexes(&foreign_key.columns).collect();
-        if change.after.is_none() {
-            let parent = foreign_key.parent_table;
-            self.reads.record_pseudocolumn(parent, &change.key, ReadColumns::DELETED_PARENT);
-        }
         self.record_link(child, foreign_key, &key, change)?;
         let values = match change.get_effect(foreign_key) {
             ChildEffect::Verify => return Ok(()),
             ChildEffect::Reject => {
                 return Err(create_restrict_violation(child, foreign_key, &key).into());
             }
-            ChildEffect::Delete => {
-                self.reads.record_pseudocolumn(child.id, &key, ReadColumns::CASCADED_CHILD);
-                return self.delete_row(child, key, before);
-            }
+            ChildEffect::Delete => return self.delete_row(child, key, before),
             ChildEffect::Assign(ChildValue::Parent) => {
                 compute_cascaded_cells(child, &columns, &key, &before, change)?
             }
@@ -371,7 +364,7 @@ impl RowWriter<'_> {
         let row = RowId { table: child.id, key: key.clone() };
         let source = self.operations.find_source(&row)?;
         let action = LinkedCells::from_source(&row, source, foreign_key.columns.clone());
-        match cause.zip(action).filter(|_| !child.is_local) {
+        match cause.zip(action) {
             Some((cause, action)) => self.operations.record_link(&cause, &action),
             None => Ok(()),
         }

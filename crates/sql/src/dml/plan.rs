@@ -72,14 +72,6 @@ impl DmlPlan {
             reads = find_target_reads(&table, &selection);
             selection.get_select_mut().into_iter().for_each(remove_repeated_matches);
         }
-        if verb == DmlVerb::Delete
-            && table
-                .foreign_keys
-                .iter()
-                .any(|key| key.on_delete == anabranch_table::ForeignKeyAction::Cascade)
-        {
-            reads.assignment.insert(ReadColumns::DIRECT_DELETE);
-        }
         let compile_upsert = |upsert| compile_upsert(connection, &table, upsert);
         let mut plan = Self {
             selection: connection.compile(selection)?,

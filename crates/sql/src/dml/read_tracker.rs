@@ -8,11 +8,9 @@ use anabranch_table::{
 };
 use anabranch_tree::NodeStore;
 
-use crate::limits::MAX_EQUAL_ROW_KEY_BYTES;
 use crate::sqlite::Context;
 use crate::{
-    RangeSet, ReadColumns, ReadLog, ReadSet, RowOrigin, Scan, SqlError, TableReads, Transaction,
-    UnchangedRows,
+    RangeSet, ReadColumns, ReadLog, ReadSet, Scan, SqlError, TableReads, Transaction, UnchangedRows,
 };
 
 pub(super) struct ReadTracker<'a> {
@@ -118,82 +116,16 @@ impl<'a> ReadTracker<'a> {
     ) {
         let row = RowId { table: table.id, key: key.clone() };
         let mut read = ReadColumns::default();
-        self.list_logs().for_each(|log| read.merge(&log.get_read_columns(&row)));
-        let is_ordinary = |id: &ColumnId| {
-            !table.primary_key.contains(id) && !ReadColumns::PSEUDOCOLUMNS.contains(id)
-        };
-        read.filter.retain(is_ordinary);
-        read.assignment.retain(is_ordinary);
+        let logs = self.transaction.list_read_logs().chain([&self.log]);
+        logs.for_each(|log| read.merge(&log.get_read_columns(&row)));
         let is_changed = |id: &ColumnId| table.has_changed_cells(&[*id], Some(before), Some(after));
         let (changed, unchanged): (Vec<_>, Vec<_>) =
             self.find_read_columns(table, key, before).into_iter().partition(is_changed);
-        read.assignment.extend(table.primary_key.iter().copied().filter(is_changed).chain(changed));
+        read.assignment.extend(changed);
         self.log.record_read(table.id, new_key, &read);
         if !unchanged.is_empty() {
             self.record_row(table.id, new_key, &unchanged);
         }
-    }
-
-    /// Records that a new row takes `key`, which a moved row can have had.
-    pub(super) fn record_insert(&mut self, table: TableId, key: &Key) {
-        let row = RowId { table, key: key.clone() };
-        if self.list_logs().any(|log| log.is_tracking_key(&row)) {
-            self.log.record_key_acquisition(row, Some(RowOrigin::Inserted));
-        }
-    }
-
-    /// Records whether the new row `cells`, which can have children, takes `key` from a committed one.
-    pub(super) fn record_parent_insert(
-        &mut self,
-        table: &TableSchema,
-        key: &Key,
-        cells: &Row,
-    ) -> Result<(), SqlError> {
-        if let Some(changes) = &self.transaction.uncommitted_changes
-            && let Some(committed) = changes.committed_rows.get_row(self.nodes, table.id, key)?
-            && committed != *cells
-        {
-            self.record_pseudocolumn(table.id, key, ReadColumns::UNEQUAL_INSERT);
-            let before = &self.transaction.snapshot;
-            if ReadColumns::changes_cascading_value(&before.schema, table, &committed, cells)
-                && before.get_row(self.nodes, table.id, key)?.is_none()
-            {
-                self.record_pseudocolumn(table.id, key, ReadColumns::DELETED_PARENT);
-            }
-        }
-        Ok(())
-    }
-
-    /// Records `key` if it has changed rows, and `cells` equal those of the committed row with it.
-    fn record_equal_row(
-        &mut self,
-        table: &TableSchema,
-        key: &Key,
-        cells: &Row,
-    ) -> Result<(), SqlError> {
-        let Some(changes) = &self.transaction.uncommitted_changes else { return Ok(()) };
-        let row = RowId { table: table.id, key: key.clone() };
-        if table.is_local
-            || !self.list_logs().any(|log| log.has_key_change(&row))
-            || changes.committed_rows.get_row(self.nodes, table.id, key)?.as_ref() != Some(cells)
-        {
-            return Ok(());
-        }
-        self.log.record_equal_row(row);
-        let size: usize = self.list_logs().map(ReadLog::get_equal_key_size).sum();
-        if size > MAX_EQUAL_ROW_KEY_BYTES {
-            return Err(SqlError::Limit(format!(
-                "the uncommitted changes pass more than {MAX_EQUAL_ROW_KEY_BYTES} bytes of primary \
-                keys to rows whose other cells are equal; update fewer keys of {} in one commit",
-                table.name
-            )));
-        }
-        Ok(())
-    }
-
-    /// Returns the logs of this statement and of the others since the last commit.
-    fn list_logs(&self) -> impl Iterator<Item = &ReadLog> {
-        self.transaction.list_read_logs().chain([&self.log])
     }
 
     /// Returns the columns that earlier statements have read in `row`, whose key is `key`.
@@ -207,11 +139,6 @@ impl<'a> ReadTracker<'a> {
             .collect()
     }
 
-    /// Logs one of [`ReadColumns::PSEUDOCOLUMNS`] for the row `key`.
-    pub(super) fn record_pseudocolumn(&mut self, table: TableId, key: &Key, column: ColumnId) {
-        self.log.record_pseudocolumn(table, key, column);
-    }
-
     /// Records that the row `key` changes from `before` to `after`.
     pub(super) fn record_write(
         &mut self,
@@ -220,9 +147,6 @@ impl<'a> ReadTracker<'a> {
         before: Option<&Row>,
         after: Option<&Row>,
     ) -> Result<(), SqlError> {
-        if let Some(cells) = after.filter(|_| before != after) {
-            self.record_equal_row(table, key, cells)?;
-        }
         let Some(earlier_reads) = self.earlier_reads else {
             let columns = after.map(|row| self.find_read_columns(table, key, row));
             self.log_changed_reads(table, key, (before, after), columns.unwrap_or_default());

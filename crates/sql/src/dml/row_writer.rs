@@ -21,8 +21,8 @@ use crate::evaluator::find_row_violations;
 use crate::sqlite::Connection;
 use crate::violation::{create_not_null_violation, create_unique_violation};
 use crate::{
-    ConflictPolicy, InterruptHandle, OperationLog, OperationRecorder, RowOrigin, RowSource,
-    SqlError, Transaction,
+    ConflictPolicy, InterruptHandle, OperationLog, OperationRecorder, RowSource, SqlError,
+    Transaction,
 };
 
 /// The smallest number of waiting rows at which they are tried again.
@@ -40,8 +40,6 @@ struct UpdatedRow {
     id: Option<OriginId>,
     /// Whether the update changes its primary key.
     is_moved: bool,
-    /// Where a moved row was before the statement, if that is known.
-    origin: Option<RowOrigin>,
     /// Where the row was before the statement.
     source: RowSource,
 }
@@ -252,14 +250,10 @@ impl<'a> RowWriter<'a> {
         key: Key,
         before: Option<Row>,
         after: Row,
-        UpdatedRow { id, is_moved, origin, source }: UpdatedRow,
+        UpdatedRow { id, is_moved, source }: UpdatedRow,
     ) -> Result<(), SqlError> {
         if is_moved {
-            let row = RowId { table: table.id, key: key.clone() };
-            if !table.is_local {
-                self.operations.record_source(&row, &source)?;
-            }
-            self.reads.log.record_key_acquisition(row, origin);
+            self.operations.record_source(&RowId { table: table.id, key: key.clone() }, &source)?;
         }
         if let Some(id) = id {
             self.references.origins.set_key(id, table.id, &key);
@@ -270,12 +264,6 @@ impl<'a> RowWriter<'a> {
     /// Returns where the row `key` of `table` was before the statement.
     pub(super) fn find_source(&self, table: TableId, key: &Key) -> Result<RowSource, SqlError> {
         self.operations.find_source(&RowId { table, key: key.clone() })
-    }
-
-    fn record_release(&mut self, table: &TableSchema) {
-        if !table.is_local {
-            self.operations.record_release(table.id);
-        }
     }
 
     /// Writes a new row that has passed all checks. If it `replaces_row` under the same primary key,
@@ -291,10 +279,6 @@ impl<'a> RowWriter<'a> {
             self.operations.record_insert(table.id, &key, self.start)?;
         }
         self.references.record_insert(table);
-        self.reads.record_insert(table.id, &key);
-        if self.is_referenced(table) {
-            self.reads.record_parent_insert(table, &key, &row)?;
-        }
         self.write_row(table, key, None, Some(row))
     }
 
@@ -316,7 +300,7 @@ impl<'a> RowWriter<'a> {
     }
 
     fn remove_row(&mut self, table: &TableSchema, key: Key, row: Row) -> Result<(), SqlError> {
-        self.record_release(table);
+        self.operations.record_release(table.id);
         let source = self.find_source(table.id, &key)?;
         self.references.record_delete(self.connection.schema(), table, (&key, &source), &row);
         self.write_row(table, key, Some(row), None)
@@ -383,13 +367,11 @@ impl<'a> RowWriter<'a> {
         let (schema, source) = (self.connection.schema(), self.find_source(table.id, &key)?);
         let is_changed = |columns| table.has_changed_cells(columns, Some(&before), Some(&after));
         if schema.list_references_to(table.id).any(|(_, key)| is_changed(&key.parent_columns)) {
-            self.record_release(table);
+            self.operations.record_release(table.id);
         }
         let id = self.references.record_update(schema, table, (&key, &source), &before, &after);
-        let mut updated = UpdatedRow { id, is_moved, origin: None, source };
+        let updated = UpdatedRow { id, is_moved, source };
         if is_moved {
-            let row = RowId { table: table.id, key: key.clone() };
-            updated.origin = self.reads.log.record_key_release(&row);
             self.reads.record_key_update(table, &key, &new_key, &before, &after);
         }
         if policy == ConflictPolicy::Abort && !conflicts.is_empty() {

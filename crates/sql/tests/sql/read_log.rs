@@ -1,6 +1,6 @@
 //! The columns that DML statements log as read.
 
-use anabranch_sql::{ReadColumns, ReadLog};
+use anabranch_sql::{ReadLog, RowSource};
 use anabranch_table::{Key, RowId, Value};
 
 use crate::support::{Database, format_numbers};
@@ -22,10 +22,7 @@ fn get_reads(database: &Database, id: i64) -> String {
         .transaction
         .reads
         .get_read_columns(&RowId { table: table.id, key: Key::from_values([Value::Integer(id)]) });
-    let get_name = |id| match id {
-        ReadColumns::FORMER_KEY => "FORMER_KEY".to_owned(),
-        _ => table.get_column_names(&[id]).remove(0),
-    };
+    let get_name = |id| table.get_column_names(&[id]).remove(0);
     let [filter, assignment] = [reads.filter, reads.assignment]
         .map(|ids| Vec::from_iter(ids.into_iter().map(get_name)).join(","));
     format!("{filter} / {assignment}")
@@ -142,9 +139,12 @@ fn reads_move_with_their_row() {
     ] {
         let mut database = create_database();
         database.execute(script);
-        let [former, moved] = [1, 5].map(|id| get_reads(&database, id));
-        assert!(moved.ends_with("/ id,n,FORMER_KEY"), "{script}: {moved}");
-        assert!(former.ends_with("FORMER_KEY"), "{script}: {former}");
+        let moved = get_reads(&database, 5);
+        assert!(moved.ends_with("/ n"), "{script}: {moved}");
+        let [former, new] = [1, 5].map(|id| Key::from_values([Value::Integer(id)]));
+        let row = RowId { table: database.get_table("t").id, key: new };
+        let source = database.transaction.reads.operations.find_source(&database.nodes, &row);
+        assert_eq!(source.unwrap(), RowSource::Key(former), "{script}");
         assert_eq!(get_reads(&database, 2), " / ", "{script}");
     }
 }

@@ -1,19 +1,12 @@
-//! Separates different rows that concurrent commits inserted under one content key.
-//!
-//! The merge itself fuses such rows, because its result depends only on the set of commits, and no
-//! such function can leave the keys of acknowledged rows alone. So whoever merges first adds a
-//! *separating commit*, which retracts one side's writes and inserts its row at a free ordinal.
+//! Renumbers the colliding inserts of a merge that offers no choice, such as that of a reset or an abort.
 
 use std::collections::HashSet;
 
-use crate::resolve::{ResolveOptions, Side};
+use super::{ResolveOptions, Side};
 use crate::{
     Branch, Commit, CommitContent, CommitKind, History, MergeOutcome, MergeRequest, Parent, Result,
     RowWrite, TableWrites, Timeline, WriteKind,
 };
-
-/// The number of rows that one separating commit moves at most.
-const MAX_MOVE_COUNT: usize = 1024;
 
 const AUTHOR: &str = "anabranch";
 const MESSAGE: &str = "Separate rows that have the same content key";
@@ -25,32 +18,12 @@ pub struct SeparationOptions {
     pub branch_parents: Vec<Parent>,
     /// The kind of the separating commits.
     pub kind: CommitKind,
-    /// Whether an incoming row keeps its key. Otherwise the branch's row does.
-    pub keeps_incoming_keys: bool,
-    /// With more colliding keys than this, the merge reports them and separates nothing.
-    pub max_collision_count: usize,
 }
 
 impl SeparationOptions {
     /// Returns the options for merging a clone's own commits again.
     pub fn for_clone(branch_parents: Vec<Parent>) -> Self {
-        Self {
-            branch_parents,
-            kind: CommitKind::Regular,
-            keeps_incoming_keys: false,
-            max_collision_count: usize::MAX,
-        }
-    }
-
-    /// Returns the options of the remote, which leaves a large separation to the pushing clone.
-    /// So it does any separation for an expensive push, which would have to be merged twice.
-    pub fn for_remote(branch: &Branch, is_expensive: bool) -> Self {
-        Self {
-            branch_parents: vec![Parent::Entry(branch.tip)],
-            kind: CommitKind::Regular,
-            keeps_incoming_keys: false,
-            max_collision_count: if is_expensive { 0 } else { MAX_MOVE_COUNT },
-        }
+        Self { branch_parents, kind: CommitKind::Regular }
     }
 }
 
@@ -99,10 +72,9 @@ impl History {
             message: MESSAGE.to_owned(),
             ..CommitContent::default()
         };
-        let incoming_side = if options.keeps_incoming_keys { Side::Theirs } else { Side::Ours };
         let options = ResolveOptions {
             header: &header,
-            incoming_side,
+            incoming_side: Side::Ours,
             incoming_branch: None,
             is_unattended: true,
         };

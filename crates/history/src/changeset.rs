@@ -231,7 +231,8 @@ pub enum WriteKind {
     /// The insert of the new key of a row whose primary key a statement updated. The assigned key columns
     /// are among its [`RowWrite::relative_columns`]. In format version 2, also the write to the former key.
     KeyUpdate,
-    /// An update that is the net change of an insert and of a delete whose `ON DELETE` actions ran.
+    /// In format version 3, an update that is the net change of an insert and of a delete whose
+    /// `ON DELETE` actions ran.
     Replacement,
     /// The write to the former key of a row whose primary key a statement updated: a delete, or an
     /// update if another row has taken that key. It conflicts with every concurrent write to the key.
@@ -273,10 +274,8 @@ pub struct RowWrite {
     pub delta: RowDelta,
     /// How the write was made.
     pub kind: WriteKind,
-    /// The written columns that the statement also read, as in `n = n + 1`. For a delete that `ON DELETE
-    /// CASCADE` made, the columns of the cascading foreign keys, and for another delete of such a child
-    /// [`ReadColumns::DIRECT_DELETE`]. The insert of a key update also has [`ReadColumns::FORMER_KEY`],
-    /// and a resolving update can have [`ReadColumns::DELETED_PARENT`].
+    /// The written columns that the statement also read, as in `n = n + 1`. A write of an earlier
+    /// release can also have [`ReadColumns::PSEUDOCOLUMNS`], and a cascaded delete the referring columns.
     pub relative_columns: Vec<ColumnId>,
     /// In a claim of release 0.1.0, the columns that its WHERE clause read. Otherwise empty.
     pub guarded_columns: Vec<ColumnId>,

@@ -6,18 +6,15 @@ mod writes;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
-use anabranch_sql::{ReadColumns, ReadLog};
-use anabranch_table::{
-    ColumnId, ForeignKeyAction, Key, RowChange, SchemaVersion, Snapshot, TableSchema, diff_rows,
-};
+use anabranch_sql::ReadLog;
+use anabranch_table::{ColumnId, RowChange, SchemaVersion, Snapshot, TableSchema, diff_rows};
 use anabranch_tree::{LayeredTree, Tree, persist_trees};
-use itertools::Itertools;
 
 use crate::base_view::{BaseView, LineageView};
 use crate::effect::{TreeEffect, VersionEffect};
 use crate::{
     AcceptedCommit, Ancestors, Branch, BulkWrite, Changeset, Commit, Entry, History, Result,
-    RowDelta, RowWrite, TableWrites, WriteKind,
+    RowWrite, TableWrites,
 };
 
 /// By default, a change of more rows than this in one table is stored as a pair of trees.
@@ -89,104 +86,6 @@ pub(crate) fn list_row_changes(
         return Ok(None);
     }
     Ok(Some(diff_rows(history.get_nodes(), table, before, after).collect::<Result<_, _>>()?))
-}
-
-/// Returns the write of `delta` to `key`, given the columns that the writing statements read.
-pub(crate) fn record_delta(
-    base: &BaseView,
-    key: &Key,
-    delta: RowDelta,
-    read_columns: &[ColumnId],
-) -> Result<RowWrite> {
-    let observed_base = base.observe(key, &delta)?;
-    Ok(RowWrite { observed_base, ..decode_pseudocolumns(base.table, key, delta, read_columns) })
-}
-
-/// Returns the write of `delta` to `key` with the kind that the pseudocolumns of `read_columns` give.
-pub(crate) fn decode_pseudocolumns(
-    table: &TableSchema,
-    key: &Key,
-    delta: RowDelta,
-    read_columns: &[ColumnId],
-) -> RowWrite {
-    let is_logged = |column: &ColumnId| read_columns.contains(column);
-    let mut relative_columns = list_relative_columns(table, &delta, read_columns);
-    let kind = match delta {
-        RowDelta::Insert(_) if table.primary_key.iter().any(is_logged) => WriteKind::KeyUpdate,
-        RowDelta::Insert(_) => WriteKind::Edit,
-        _ if is_logged(&ReadColumns::FORMER_KEY) => WriteKind::FormerKey,
-        _ if is_logged(&ReadColumns::LEGACY_FORMER_KEY) => WriteKind::KeyUpdate,
-        RowDelta::Update(_) if is_logged(&ReadColumns::DELETED_PARENT) => WriteKind::Replacement,
-        _ => WriteKind::Edit,
-    };
-
-    if matches!((kind, &delta), (WriteKind::KeyUpdate, RowDelta::Insert(_)))
-        && is_logged(&ReadColumns::FORMER_KEY)
-    {
-        relative_columns.push(ReadColumns::FORMER_KEY);
-    }
-    RowWrite { kind, relative_columns, ..RowWrite::from_delta(key.clone(), delta) }
-}
-
-/// Returns [`RowWrite::relative_columns`] for `delta`, given the columns that its statements read.
-pub(crate) fn list_relative_columns(
-    table: &TableSchema,
-    delta: &RowDelta,
-    read_columns: &[ColumnId],
-) -> Vec<ColumnId> {
-    let is_logged = |column: ColumnId| read_columns.contains(&column);
-    match delta {
-        RowDelta::Delete(_) if is_logged(ReadColumns::CASCADED_CHILD) => {
-            let keys = table.foreign_keys.iter();
-            let keys = keys.filter(|key| key.on_delete == ForeignKeyAction::Cascade);
-            keys.flat_map(|key| &key.columns).copied().sorted().dedup().collect()
-        }
-        _ => delta.select_written_columns(read_columns),
-    }
-}
-
-impl RowWrite {
-    /// Returns the entry of a [`ReadLog`] with which the same change is recorded as this write again.
-    pub fn list_logged_columns(&self) -> Vec<ColumnId> {
-        let pseudocolumn = match (self.kind, &self.delta) {
-            (WriteKind::KeyUpdate, RowDelta::Insert(_)) | (WriteKind::FormerKey, _) => {
-                Some(ReadColumns::FORMER_KEY)
-            }
-            (WriteKind::KeyUpdate, _) => Some(ReadColumns::LEGACY_FORMER_KEY),
-            (WriteKind::Replacement, _) => Some(ReadColumns::DELETED_PARENT),
-            _ => None,
-        };
-        match self.is_cascaded() {
-            true => pseudocolumn.into_iter().chain([ReadColumns::CASCADED_CHILD]).collect(),
-            false => self.relative_columns.iter().copied().chain(pseudocolumn).collect(),
-        }
-    }
-
-    /// Returns whether this is the insert of a key update. A commit of format version 2 does not tell.
-    pub(crate) fn is_moved_insert(&self) -> bool {
-        self.relative_columns.contains(&ReadColumns::FORMER_KEY)
-            || (self.kind == WriteKind::KeyUpdate && self.metadata.is_some())
-    }
-
-    /// Returns whether this is a delete that `ON DELETE CASCADE` made. A commit of format version 2
-    /// or older does not tell. Beside several thousand such deletes, the table's others count too.
-    pub(crate) fn is_cascaded(&self) -> bool {
-        matches!(self.delta, RowDelta::Delete(_))
-            && !self.relative_columns.is_empty()
-            && !self.is_direct_delete()
-    }
-
-    /// Returns whether this is a delete that no cascade made. A commit of format version 2 or older
-    /// does not tell.
-    pub(crate) fn is_direct_delete(&self) -> bool {
-        self.relative_columns == [ReadColumns::DIRECT_DELETE]
-    }
-
-    /// Returns whether this is an update whose `ON DELETE` actions ran, as those of a `REPLACE` do.
-    pub(crate) fn is_replacement(&self) -> bool {
-        matches!(self.kind, WriteKind::Replacement | WriteKind::Reinsert)
-            || self.relative_columns.contains(&ReadColumns::DELETED_PARENT)
-    }
 }
 
 /// Returns the canonical trees that stand for a change which is too large to list.

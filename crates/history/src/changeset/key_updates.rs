@@ -1,13 +1,12 @@
-//! The updates of primary keys within a bulk write.
+//! The key changes within a bulk write, and the marks by which earlier releases recorded them.
 
 use anabranch_sql::ReadColumns;
-use anabranch_table::{Key, TableSchema};
-use anabranch_tree::{Edit, NodeStore, Tree, persist_trees};
+use anabranch_table::{ColumnId, Key, TableSchema};
+use anabranch_tree::{NodeStore, Tree};
 use itertools::Itertools;
 
 use super::read_row;
 use crate::base_view::BaseView;
-use crate::record::decode_pseudocolumns;
 use crate::{BulkWrite, Result, RowDelta, RowWrite, WriteKind};
 
 impl BulkWrite {
@@ -34,14 +33,6 @@ impl BulkWrite {
         });
         let recorded = self.list_metadata(nodes).filter_ok(|(_, entry)| entry.kind.is_key_update());
         unrecorded.chain(recorded.map_ok(|(key, entry)| (key, entry.original_key)))
-    }
-
-    pub(crate) fn edit_key_updates(&mut self, nodes: &NodeStore, edits: &[Edit]) -> Result<()> {
-        if !edits.is_empty() {
-            self.key_updates = self.key_updates.apply(nodes, edits)?;
-            persist_trees(nodes, [&self.key_updates])?;
-        }
-        Ok(())
     }
 
     /// Returns the delta of the row with `key`, if it is written.
@@ -109,5 +100,45 @@ impl BulkWrite {
             write.kind = WriteKind::LegacyEdit;
         }
         Ok(Some(write))
+    }
+}
+
+/// Returns the write of `delta` to `key` with the kind that the pseudocolumns of `read_columns` give.
+fn decode_pseudocolumns(
+    table: &TableSchema,
+    key: &Key,
+    delta: RowDelta,
+    read_columns: &[ColumnId],
+) -> RowWrite {
+    let is_logged = |column: &ColumnId| read_columns.contains(column);
+    let mut relative_columns = delta.select_written_columns(read_columns);
+    let kind = match delta {
+        RowDelta::Insert(_) if table.primary_key.iter().any(is_logged) => WriteKind::KeyUpdate,
+        RowDelta::Insert(_) => WriteKind::Edit,
+        _ if is_logged(&ReadColumns::FORMER_KEY) => WriteKind::FormerKey,
+        _ if is_logged(&ReadColumns::LEGACY_FORMER_KEY) => WriteKind::KeyUpdate,
+        RowDelta::Update(_) if is_logged(&ReadColumns::DELETED_PARENT) => WriteKind::Replacement,
+        _ => WriteKind::Edit,
+    };
+
+    if matches!((kind, &delta), (WriteKind::KeyUpdate, RowDelta::Insert(_)))
+        && is_logged(&ReadColumns::FORMER_KEY)
+    {
+        relative_columns.push(ReadColumns::FORMER_KEY);
+    }
+    RowWrite { kind, relative_columns, ..RowWrite::from_delta(key.clone(), delta) }
+}
+
+impl RowWrite {
+    /// Returns whether this is the insert of a key update. A commit of format version 2 does not tell.
+    pub(crate) fn is_moved_insert(&self) -> bool {
+        self.relative_columns.contains(&ReadColumns::FORMER_KEY)
+            || (self.kind == WriteKind::KeyUpdate && self.metadata.is_some())
+    }
+
+    /// Returns whether this is an update whose `ON DELETE` actions ran, as those of a `REPLACE` do.
+    pub(crate) fn is_replacement(&self) -> bool {
+        matches!(self.kind, WriteKind::Replacement | WriteKind::Reinsert)
+            || self.relative_columns.contains(&ReadColumns::DELETED_PARENT)
     }
 }

@@ -237,7 +237,7 @@ impl Validator<'_> {
         let is_mark = |id: ColumnId| match write.delta {
             RowDelta::Insert(_) => id == ReadColumns::FORMER_KEY || is_dropped_column(table, id),
             RowDelta::Update(_) => id == ReadColumns::DELETED_PARENT,
-            RowDelta::Delete(_) => write.is_direct_delete(),
+            RowDelta::Delete(_) => id == ReadColumns::DIRECT_DELETE,
         };
         let read_columns = write.relative_columns.iter().filter(|&&id| !is_mark(id));
         for &column in read_columns.chain(&write.guarded_columns) {

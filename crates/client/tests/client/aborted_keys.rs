@@ -86,7 +86,7 @@ fn key_swap_in_a_bulk_write_keeps_only_the_writes_to_its_keys_on_the_branch() {
 }
 
 #[test]
-fn conflict_that_a_skipped_commit_had_made_obsolete_returns() {
+fn conflict_that_a_skipped_commit_would_have_made_obsolete_remains() {
     let schema =
         "CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL MERGE SUM);
         CREATE TABLE cards (id INTEGER PRIMARY KEY, account INTEGER REFERENCES accounts)";
@@ -101,13 +101,19 @@ fn conflict_that_a_skipped_commit_had_made_obsolete_returns() {
             b commit {ours}
             b apply CREATE TABLE notes (id INTEGER PRIMARY KEY)
             b commit {newer}; INSERT INTO notes VALUES (1)
-            b pull
+            b pull => conflict
             b abort"
         );
         for end in [
             format!("b sync => conflict\nb choose {side}\nremote {select} => 100|1"),
             format!(
-                "b apply\nb merge aborted-migration-2\nb publish\nremote {select} => {merged_rows}"
+                "b apply
+                b merge aborted-migration-2
+                b pull => conflict
+                b pull theirs
+                b commit UPDATE accounts SET balance = 70; INSERT INTO notes VALUES (2)
+                b publish
+                remote {select} => {merged_rows}"
             ),
         ] {
             run_scenario(

@@ -1,6 +1,8 @@
 //! A row that a migration only copies merges as if there were no migration, wherever that is applied.
+//!
+//! The exception is a conflict that exists at only one of the two versions, or that a newer write supersedes.
 
-use crate::scenario::run_scenario_with_migrations;
+use crate::scenario::run_scenario_by_migration_index;
 
 fn run_script(script: &str) {
     let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, state TEXT, peak INTEGER MERGE MAX,
@@ -8,7 +10,7 @@ fn run_script(script: &str) {
         CREATE TABLE children (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES t ON DELETE CASCADE);
         CREATE TABLE tags (name TEXT PRIMARY KEY)";
     let rows = "INSERT INTO t VALUES (1, 'open', 0, 10); INSERT INTO tags VALUES ('bug')";
-    run_scenario_with_migrations(schema, rows, script);
+    run_scenario_by_migration_index(schema, rows, script);
 }
 
 #[test]
@@ -29,43 +31,55 @@ fn delete_conflicts_with_a_reinsert() {
         "a commit DELETE FROM tags
         b commit DELETE FROM tags
         b push INSERT INTO tags VALUES ('bug')
-        a sync => conflict
+        @!2 a sync => conflict
+        @2 a sync
         a choose theirs
         remote SELECT name FROM tags => bug",
     );
 }
 
 #[test]
-fn two_reinserts_merge_without_the_deleted_counter() {
+fn losing_reinsert_leaves_the_other_without_the_deleted_counter() {
     run_script(
         "a commit DELETE FROM t
         a commit INSERT INTO t VALUES (1, 'new', 1, 1)
         b commit DELETE FROM t
         b push INSERT INTO t VALUES (1, 'new', 2, 2)
-        a sync
+        a stop => existence: t 1
+        a finish theirs => t 1
+        remote SELECT * FROM t => 1|new|2|2
+        a push UPDATE t SET total = total + 1
         remote SELECT * FROM t => 1|new|2|3",
     );
 }
 
 #[test]
-fn equal_values_merge_whatever_either_side_wrote_before() {
+fn equal_values_merge_whatever_either_side_wrote_before_at_their_version() {
     run_script(
         "a commit UPDATE t SET state = 'closed'
         b push UPDATE t SET state = 'started'
         b push UPDATE t SET state = 'closed'
-        a sync
+        @!2 a sync
+        @2 a stop => cell: t 1
+        @2 a finish theirs => t 1 state
         remote SELECT state FROM t => closed",
     );
 }
 
 #[test]
-fn overwritten_update_of_a_deleted_row_can_be_reverted() {
+fn overwritten_update_of_a_deleted_row_is_reverted_after_the_later_commits() {
     run_script(
         "a commit UPDATE t SET state = 'started'; DELETE FROM tags
         a branch first
         a commit UPDATE t SET state = 'closed'
+        a branch second
         a commit DELETE FROM t
+        a revert first => conflict
+        a revert HEAD
+        a revert second
         a revert first
+        a SELECT state FROM t => open
+        a commit DELETE FROM t
         a sync
         remote SELECT name, (SELECT count(*) FROM t) FROM tags => bug|0",
     );
@@ -85,18 +99,23 @@ fn losing_reinsert_keeps_the_updates_before_its_delete() {
 }
 
 #[test]
-fn concurrent_child_refers_to_the_reinserted_parent() {
+fn concurrent_child_conflicts_with_the_reinserted_parent() {
     run_script(
         "a commit INSERT INTO children VALUES (7, 1)
         b commit DELETE FROM t
         b commit INSERT INTO t VALUES (1, 'open', -1, 2)
         b branch insertion
         b sync
-        a sync
+        a stop => foreign_key: children 7, t 1
+        a finish theirs => children 7
+        a push INSERT INTO children VALUES (7, 1)
         remote SELECT * FROM t, children => 1|open|-1|2|7|1
         b sync
         b revert insertion => conflict
-        b commit DELETE FROM children
+        @!8,9,10,11 b commit DELETE FROM children
+        @8,9,10,11 a revert HEAD
+        @8,9,10,11 a sync
+        @8,9,10,11 b sync
         b revert insertion
         b sync
         remote SELECT count(*) FROM t => 0",
@@ -135,7 +154,8 @@ fn revert_conflicts_with_a_branch_merge_that_its_write_won() {
         a sync
         a merge topic ours
         a sync
-        c sync => conflict
+        @!4 c sync => conflict
+        @4 c sync
         c choose ours
         remote SELECT peak, total FROM t => 1|10",
     );
@@ -166,7 +186,9 @@ fn reverted_delete_exposes_an_update_that_other_deletes_did_not_see() {
         a commit DELETE FROM t
         c push DELETE FROM t
         b push DELETE FROM t
-        a sync
+        @!2 a sync
+        @2 a stop => existence: t 1
+        @2 a finish theirs => t 1
         c revert HEAD
         c sync => conflict
         c choose ours
@@ -175,16 +197,19 @@ fn reverted_delete_exposes_an_update_that_other_deletes_did_not_see() {
 }
 
 #[test]
-fn revert_of_a_superseded_delete_merges_with_a_concurrent_delete() {
+fn revert_of_a_superseded_delete_is_refused() {
     run_script(
         "a commit UPDATE t SET peak = 1
         b push DELETE FROM t
         a commit DELETE FROM t
         b commit INSERT INTO t VALUES (1, 'new', 0, 0)
         b commit DELETE FROM t
-        b revert HEAD~2
-        a sync
-        b sync
+        b revert HEAD~2 => conflict
+        @!2 a sync
+        @2 a finish theirs => t 1, t 1 peak
+        @2,3 b sync
+        @!2,3 b stop => existence: t 1
+        @!2,3 b finish theirs => t 1
         remote SELECT count(*) FROM t => 0",
     );
 }
@@ -198,7 +223,9 @@ fn reinsert_wins_against_a_child_that_restored_the_row() {
         b push DELETE FROM t
         b commit INSERT INTO t VALUES (1, 'open', 0, 0)
         a choose ours
-        b choose ours
+        b finish ours => children 8
+        remote SELECT *, (SELECT count(*) FROM children) FROM t => 1|open|0|0|0
+        b push INSERT INTO children VALUES (8, 1)
         remote SELECT * FROM t, children => 1|open|0|0|8|1",
     );
 }
@@ -210,8 +237,9 @@ fn different_reinsert_does_not_take_a_child_that_restored_the_row() {
         b push DELETE FROM t
         b commit INSERT INTO t VALUES (1, 'new', 0, 0)
         a choose ours
-        b choose ours => conflict
-        b choose theirs
+        @!2 b stop => existence: t 1
+        @2 b stop => cell: t 1
+        b finish theirs => t 1
         remote SELECT * FROM t, children => 1|open|0|10|8|1",
     );
 }

@@ -90,11 +90,23 @@ fn later_writes_of_each_side_apply_to_its_own_row() {
             expected.extend((!kind.is_empty()).then(|| kind.replace("{}", name)));
         }
         let first_rows = first.query("SELECT * FROM events");
+        first.sync();
+        // A row that was edited or deleted does not move.
+        let are_both_used = !first_edit.0.is_empty() && !second_edit.0.is_empty();
+        if are_both_used {
+            assert_fails(second.try_sync(), ErrorCode::Conflict);
+            while second.resolve(Side::Theirs, None, &[]).unwrap().remaining_count > 0 {}
+            second.commit_sql(INSERT);
+            second.run_sql(&second_edit.0.replace("{}", "b"));
+            second.commit("edit").unwrap();
+        }
         assert_converged(&remote, &[&first, &second]);
         let kinds = first.query("SELECT kind FROM events WHERE kind <> 'first' ORDER BY kind");
         assert_eq!(kinds, expected.iter().sorted().join(", "));
         let rows = first.query("SELECT * FROM events");
-        assert!(first_rows.split(", ").all(|row| rows.contains(row)), "{first_rows} became {rows}");
+        let has_kept_keys = first_rows.split(", ").all(|row| rows.contains(row));
+        let is_first_moved = first_edit.0.is_empty() && !second_edit.0.is_empty();
+        assert_eq!(has_kept_keys, !is_first_moved, "{first_rows} became {rows}");
         first.run_sql("DELETE FROM events WHERE kind <> 'first'");
         first.commit("clear").unwrap();
         assert_converged(&remote, &[&first, &second]);
@@ -112,6 +124,13 @@ fn late_insert_leaves_an_edited_row_of_the_same_content_alone() {
         let edited_key = new.query(edited_query);
         old.commit_sql(&format!("INSERT INTO events VALUES ('1', '{kind}', 1)"));
         old.migrate_to(2);
+        // Neither a late insert nor an edited row moves.
+        if kind == "x" {
+            new.sync();
+            assert_fails(old.try_sync(), ErrorCode::Conflict);
+            assert_eq!(old.resolve(Side::Theirs, None, &[]).unwrap().writes.discarded.len(), 1);
+            old.commit_sql(INSERT);
+        }
         assert_converged(&remote, &[&new, &old]);
         assert_eq!(old.query("SELECT kind FROM events ORDER BY kind"), "edited, first, x");
         assert_eq!(old.query(edited_query), edited_key);
@@ -224,12 +243,23 @@ fn revert_of_either_insert_removes_one_row() {
     }
 }
 
-#[test]
-fn revert_that_is_concurrent_with_the_move_removes_the_row() {
+/// Returns two clones. The first has moved the insert that is the head of the second, which has not pulled.
+fn start_with_moved_insert() -> (Remote, [TestClone; 2]) {
     let (remote, [first, second]) = start_rekeyed();
     _ = [&first, &second].map(|clone| clone.commit_sql(INSERT));
     first.sync();
+    second.create_branch("topic", None, true).unwrap();
     second.push(PushOptions::default()).unwrap();
+    second.switch_branch("main").unwrap();
+    first.merge("origin/topic", ConflictPolicy::Stop).unwrap();
+    first.sync();
+    assert_eq!(first.query(COUNT_QUERY), "x|2|1");
+    (remote, [first, second])
+}
+
+#[test]
+fn revert_that_is_concurrent_with_the_move_removes_the_row() {
+    let (remote, [first, second]) = start_with_moved_insert();
     second.revert("HEAD").unwrap().unwrap();
     assert_converged(&remote, &[&first, &second]);
     assert_eq!(first.query(COUNT_QUERY), "x|1|1");
@@ -246,8 +276,7 @@ fn reset_does_not_fuse_separated_rows() {
         clone.switch_branch("main").unwrap();
         clone.commit_sql(INSERT);
         clone.merge("topic", ConflictPolicy::Stop).unwrap();
-        assert_fails(clone.reset("HEAD~1", ResetMode::Hard), ErrorCode::Usage);
-        // The first reset removes the merge commit, and the others the separating commit.
+        // The merge commit has the move. A hard reset replaces it by a separating commit.
         for mode in
             [ResetMode::KeepChanges, ResetMode::Hard, ResetMode::Hard, ResetMode::KeepChanges]
         {
@@ -312,10 +341,7 @@ fn reset_of_a_revert_does_not_fuse_the_restored_row() {
 
 #[test]
 fn restore_that_is_concurrent_with_the_move_adds_no_row() {
-    let (remote, [first, second]) = start_rekeyed();
-    _ = [&first, &second].map(|clone| clone.commit_sql(INSERT));
-    first.sync();
-    second.push(PushOptions::default()).unwrap();
+    let (remote, [first, second]) = start_with_moved_insert();
     (0..2).for_each(|_| _ = second.revert("HEAD").unwrap().unwrap());
     assert_converged(&remote, &[&first, &second]);
     assert_eq!(first.query(COUNT_QUERY), "x|2|1");
@@ -346,7 +372,7 @@ const INSERT_EVENT: &str = "INSERT INTO events (kind, severity) VALUES ('x', 1)"
 const EVENT_QUERY: &str = "SELECT kind, severity FROM events WHERE kind <> 'first' ORDER BY 1, 2";
 
 #[test]
-fn write_to_a_moved_row_cannot_win_against_the_row_that_has_its_old_key() {
+fn write_to_a_moved_row_does_not_reach_the_row_that_has_its_old_key() {
     for (write, expected) in [
         ("DELETE FROM events WHERE kind = 'x'", "edited|1"),
         ("UPDATE events SET kind = 'ours' WHERE kind = 'x'", "edited|1, ours|1"),
@@ -356,10 +382,7 @@ fn write_to_a_moved_row_cannot_win_against_the_row_that_has_its_old_key() {
              a push UPDATE events SET kind = 'edited' WHERE kind = 'x'
              b commit {INSERT_EVENT}
              b push
-             b commit {write}
-             b choose ours => conflict
              remote {EVENT_QUERY} => edited|1, x|1
-             b resolve theirs
              b push {write}
              remote {EVENT_QUERY} => {expected}"
         );
@@ -371,19 +394,22 @@ fn write_to_a_moved_row_cannot_win_against_the_row_that_has_its_old_key() {
 fn edited_rows_that_cannot_be_separated_conflict() {
     let edit = "UPDATE events SET severity = 5 WHERE kind = 'x'";
     for (editor, side, expected, note_count) in [
-        ("b commit", "ours", "x|5", 1),
-        ("b commit", "theirs", "x|1", 0),
+        // The row that no commit has edited or referred to moves.
+        ("b commit", "", "x|1, x|5", 1),
         ("a push", "ours", "x|1", 1),
         ("a push", "theirs", "x|5", 0),
     ] {
+        let choice = match side {
+            "" => "b sync\nb SELECT severity FROM notes JOIN events ON event_id = events.id => 5"
+                .to_owned(),
+            _ => format!("b sync => conflict\nb conflicts => existence\nb choose {side}"),
+        };
         let script = format!(
             "a push {INSERT_EVENT}
              b commit {INSERT_EVENT}
              {editor} {edit}
              b commit INSERT INTO notes SELECT 'note', id FROM events WHERE kind = 'x'
-             b sync => conflict
-             b conflicts => existence
-             b choose {side}
+             {choice}
              remote {EVENT_QUERY} => {expected}
              remote SELECT count(*) FROM notes => {note_count}"
         );
@@ -397,10 +423,17 @@ fn rows_that_cannot_be_separated_conflict_across_versions() {
     let edit = "UPDATE events SET severity = 5 WHERE kind = 'x'";
     let migration = "CREATE TABLE unrelated (id INTEGER PRIMARY KEY)";
     let late_insert = format!("b migrate\nc commit {INSERT_EVENT}\nc migrate\nc sync");
-    let commits = [late_insert, format!("a push {INSERT_EVENT}")];
-    for (commits, (side, expected)) in
-        commits.iter().cartesian_product([("ours", "x|5"), ("theirs", "x|1")])
-    {
+    let newer_insert = format!("a push {INSERT_EVENT}");
+    for (commits, resolution, expected) in [
+        (&late_insert, "b sync => conflict\nb resolve ours", "x|5"),
+        (&late_insert, "b sync => conflict\nb resolve theirs", "x|1"),
+        // The newer insert is not used, so it moves.
+        (
+            &newer_insert,
+            "b sync\nb SELECT severity FROM notes JOIN events ON event_id = events.id => 5",
+            "x|1, x|5",
+        ),
+    ] {
         let script = format!(
             "a publish {migration}
              {commits}
@@ -408,8 +441,7 @@ fn rows_that_cannot_be_separated_conflict_across_versions() {
              b commit {edit}
              b commit {note}
              b migrate
-             b sync => conflict
-             b resolve {side}
+             {resolution}
              b sync
              remote {EVENT_QUERY} => {expected}"
         );

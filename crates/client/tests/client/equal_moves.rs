@@ -36,7 +36,7 @@ fn counter_of_a_row_that_both_sides_archive_counts_once() {
 }
 
 #[test]
-fn ours_does_not_discard_a_later_increment_of_the_archived_row() {
+fn ours_lists_a_later_increment_of_the_archived_row() {
     let script = format!(
         "a publish CREATE TABLE archive {COLUMNS}; {COPY}; {DELETE}
         a push {CLOSE}; {COPY}; {DELETE}
@@ -44,7 +44,8 @@ fn ours_does_not_discard_a_later_increment_of_the_archived_row() {
         b commit {CLOSE}
         b migrate
         b sync => conflict
-        b choose ours
+        b finish ours => archive a-1, archive a-1 views, issues a-1
+        b push UPDATE archive SET views = views + 1
         remote SELECT * FROM archive => a-1|closed|11"
     );
     let rows = "INSERT INTO issues VALUES ('a-1', 'open', 10)";
@@ -52,7 +53,7 @@ fn ours_does_not_discard_a_later_increment_of_the_archived_row() {
 }
 
 #[test]
-fn row_that_both_sides_archive_keeps_its_children() {
+fn row_that_both_sides_archive_keeps_its_earlier_children() {
     let notes = "(id TEXT PRIMARY KEY, issue TEXT REFERENCES";
     let archive = format!(
         "{COPY}; INSERT INTO archived_notes SELECT * FROM notes \
@@ -65,7 +66,8 @@ fn row_that_both_sides_archive_keeps_its_children() {
         a push INSERT INTO archived_notes VALUES ('n-2', 'a-1')
         b migrate
         b sync => conflict
-        b choose ours
+        b finish ours => archive a-1, archived_notes n-1, archived_notes n-2, issues a-1, notes n-1
+        b push INSERT INTO archived_notes VALUES ('n-2', 'a-1')
         remote SELECT * FROM archive => a-1|closed|10
         remote SELECT * FROM archived_notes => n-1|a-1, n-2|a-1"
     );
@@ -79,11 +81,18 @@ fn row_that_both_sides_archive_keeps_its_children() {
 }
 
 #[test]
-fn ours_keeps_a_concurrent_increment_and_is_refused_for_one_in_the_moving_commit() {
+fn increment_of_a_discarded_archived_row_conflicts_or_is_listed() {
     const INCREMENT: &str = "UPDATE archive SET views = views + 1";
     for ending in [
-        format!("\nb choose ours\na push {INCREMENT}"),
-        format!("; {INCREMENT}\nb pull ours => conflict\nb choose theirs"),
+        format!(
+            "\nb choose ours
+            a commit {INCREMENT}
+            a stop => existence: archive a-1
+            a finish theirs => archive a-1, archive a-1 views
+            a push {INCREMENT}"
+        ),
+        format!("; {INCREMENT}\nb finish ours => archive a-1, issues a-1\nb push {INCREMENT}"),
+        format!("; {INCREMENT}\nb choose theirs"),
     ] {
         let script = format!(
             "a publish CREATE TABLE archive {COLUMNS}; {COPY}; {DELETE}

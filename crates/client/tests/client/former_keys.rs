@@ -1,6 +1,8 @@
 //! A write to a key from which a concurrent update moved the row never reaches another row.
 
-use crate::scenario::{run_scenario, run_scenario_with_migrations};
+use crate::scenario::{
+    run_scenario, run_scenario_by_migration_index, run_scenario_with_migrations,
+};
 
 const SCHEMA: &str = "
     CREATE TABLE steps (id INTEGER PRIMARY KEY, title TEXT, state TEXT,
@@ -209,7 +211,7 @@ fn revert_never_gives_a_child_another_parent() {
 }
 
 #[test]
-fn child_conflicts_with_the_move_of_its_parent_from_a_key_with_other_content() {
+fn child_follows_the_move_of_its_parent_from_a_key_with_other_content() {
     let schema = "CREATE TABLE events (id UUID, kind TEXT, CONTENT KEY id ON DUPLICATE KEEP);
         CREATE TABLE notes (id TEXT PRIMARY KEY, event_id UUID REFERENCES events (id))";
     let script = "
@@ -218,8 +220,6 @@ fn child_conflicts_with_the_move_of_its_parent_from_a_key_with_other_content() {
         b commit INSERT INTO events (kind) VALUES ('failure')
         b push
         b commit INSERT INTO notes SELECT 'note', id FROM events WHERE kind = 'failure'
-        b sync => conflict
-        b resolve UPDATE notes SET event_id = (SELECT id FROM events WHERE kind = 'failure')
         b sync
         remote SELECT kind FROM notes JOIN events ON event_id = events.id => failure";
     run_scenario(schema, "INSERT INTO events (kind) VALUES ('first')", script);
@@ -231,11 +231,13 @@ fn row_that_was_deleted_under_its_new_key_returns_with_its_children() {
         "a push UPDATE steps SET id = 7 WHERE id = 1
          a push DELETE FROM steps WHERE id = 7
          b commit UPDATE steps SET state = 'done' WHERE id = 1
-         b choose ours
+         @1 b choose ours
+         @!1 b pull ours => conflict
+         @!1 b finish ours => notes of build, notes of build step, steps 1, steps 7
          remote {SELECT_STEPS} => 1|build|done|10, 2|test|open|30
          remote {SELECT_NOTES} => of build|build, of test|test"
     );
-    run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    run_scenario_by_migration_index(SCHEMA, ROWS, &script);
 }
 
 #[test]
@@ -292,16 +294,15 @@ fn revert_of_an_update_conflicts_with_a_concurrent_key_update() {
 }
 
 #[test]
-fn delete_of_one_new_key_resolves_two_updates_of_one_key() {
-    for (deleted, kept) in [(7, 8), (8, 7)] {
+fn choice_keeps_one_of_two_updates_of_one_key() {
+    for (side, discarded, kept) in [("ours", 7, 8), ("theirs", 8, 7)] {
         let script = format!(
             "a push DELETE FROM notes
              b sync
              a push UPDATE steps SET id = 7 WHERE id = 1
              b commit UPDATE steps SET id = 8 WHERE id = 1
-             b sync => conflict
-             b resolve DELETE FROM steps WHERE id = {deleted}
-             b sync
+             b stop => existence: steps 1
+             b finish {side} => steps 1, steps {discarded}
              remote {SELECT_STEPS} => 2|test|open|30, {kept}|build|open|10"
         );
         run_scenario(SCHEMA, ROWS, &script);
@@ -472,11 +473,13 @@ fn new_child_conflicts_with_an_exchange_in_a_table_of_keys() {
 }
 
 #[test]
-fn row_that_replaced_a_moved_one_has_not_returned() {
-    for separator in ["; ", "\na edit "] {
+fn row_that_was_inserted_over_a_moved_one_has_not_returned() {
+    // A `REPLACE` of a primary key is an update of the row that has it.
+    let replacements = [("DELETE FROM steps WHERE id = 7; INSERT", "build"), ("REPLACE", "plan")];
+    for (separator, (verb, title)) in itertools::iproduct!(["; ", "\na edit "], replacements) {
         let statements = [
             "UPDATE steps SET id = 7 WHERE id = 1",
-            "REPLACE INTO steps VALUES (7, 'plan', 'open', 10)",
+            &format!("{verb} INTO steps VALUES (7, 'plan', 'open', 10)"),
             "UPDATE steps SET id = 1 WHERE id = 7",
         ];
         let script = format!(
@@ -485,7 +488,7 @@ fn row_that_replaced_a_moved_one_has_not_returned() {
              a sync
              b commit UPDATE steps SET state = 'done' WHERE id = 1
              b choose ours
-             remote {SELECT_STEPS} => 1|build|done|10, 2|test|open|30",
+             remote {SELECT_STEPS} => 1|{title}|done|10, 2|test|open|30",
             statements.join(separator)
         );
         run_scenario(SCHEMA, ROWS, &script);
@@ -500,11 +503,19 @@ fn new_row_under_the_key_of_a_moved_one_outlives_the_key_update() {
             "DELETE FROM steps WHERE id = 7",
             "INSERT INTO steps VALUES (7, 'plan', 'open', 10)",
         ];
+        // A choice discards all that the losing side's commits wrote to a key.
+        let choice = match separator.contains("commit") {
+            true => format!(
+                "b finish theirs => notes of build, notes of build step, steps 1, steps 7\nb push {}",
+                statements[2]
+            ),
+            false => "b choose theirs".to_owned(),
+        };
         let script = format!(
             "b edit {}
              b commit
              a push UPDATE steps SET state = 'done' WHERE id = 1
-             b choose theirs
+             {choice}
              remote {SELECT_STEPS} => 1|build|done|10, 2|test|open|30, 7|plan|open|10
              remote {SELECT_NOTES} => of build|build, of test|test",
             statements.join(separator)
@@ -665,7 +676,7 @@ fn renumbering_of_any_size_cannot_be_reverted_after_a_delete_of_one_of_its_rows(
 }
 
 #[test]
-fn ours_keeps_their_insert_at_a_key_that_our_row_left_after_its_conversion() {
+fn ours_discards_their_insert_at_a_key_that_our_row_left_after_its_conversion() {
     let schema = "CREATE TABLE items (id INTEGER PRIMARY KEY, title TEXT)";
     let conversion = "UPDATE items SET id = id + 100";
     for migration in [format!("a publish {conversion}\nb migrate"), format!("b apply {conversion}")]
@@ -673,7 +684,7 @@ fn ours_keeps_their_insert_at_a_key_that_our_row_left_after_its_conversion() {
         for (edit, resolution, expected) in [
             (
                 "UPDATE items SET id = 108 WHERE id = 107",
-                " => conflict\nb pull theirs\nb commit INSERT INTO items VALUES (108, 'nut')",
+                "\nb SELECT * FROM items => 101|pin, 108|nut\nb commit INSERT INTO items VALUES (107, 'bolt')",
                 "101|pin, 107|bolt, 108|nut",
             ),
             ("UPDATE items SET id = 102 WHERE id = 101", "", "102|pin, 107|nut"),
@@ -693,13 +704,13 @@ fn ours_keeps_their_insert_at_a_key_that_our_row_left_after_its_conversion() {
 }
 
 #[test]
-fn ours_keeps_their_insert_at_a_converted_key_that_an_uncommitted_update_has_vacated() {
+fn ours_lists_their_insert_at_a_converted_key_that_an_uncommitted_update_has_vacated() {
     let script = "a push INSERT INTO items VALUES (7, 'bolt')
         b commit INSERT INTO items VALUES (7, 'nut')
         a publish UPDATE items SET id = id + 100
         b migrate
         b edit UPDATE items SET id = 108 WHERE id = 107
-        b pull ours => conflict
+        b finish ours => items 7
         b SELECT * FROM items => 101|pin, 108|nut";
     let schema = "CREATE TABLE items (id INTEGER PRIMARY KEY, title TEXT)";
     run_scenario(schema, "INSERT INTO items VALUES (1, 'pin')", script);

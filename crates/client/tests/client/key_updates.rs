@@ -84,12 +84,13 @@ fn row_returns_to_its_old_key_if_the_new_key_is_taken() {
 }
 
 #[test]
-fn row_that_left_a_conflicting_key_outlives_its_rejected_insert() {
+fn row_that_left_a_conflicting_key_is_listed_with_its_rejected_insert() {
     let script = "
         a push INSERT INTO users (id, name) VALUES (3, 'cat')
         b commit INSERT INTO users (id, name) VALUES (3, 'dan'); INSERT INTO roles VALUES (3, 'new')
         b commit UPDATE users SET id = 4 WHERE id = 3
-        b choose theirs
+        b finish theirs => roles 3 new, roles 4 new, users 3, users 4
+        b push INSERT INTO users (id, name) VALUES (4, 'dan'); INSERT INTO roles VALUES (4, 'new')
         remote SELECT id, name FROM users WHERE id > 2 ORDER BY id => 3|cat, 4|dan
         remote SELECT user_id FROM roles WHERE role = 'new' => 4";
     run_scenario_with_migrations(SCHEMA, ROWS, script);
@@ -134,19 +135,26 @@ fn one_row_of_a_bulk_primary_key_update_is_rejected() {
 
 #[test]
 fn later_primary_key_updates_are_rejected_with_the_first() {
-    for (author, other, side) in [("b commit", "a push", "theirs"), ("a push", "b commit", "ours")]
-    {
+    for (author, other, choice) in [
+        ("b commit", "a push", "b choose theirs"),
+        (
+            "a push",
+            "b commit",
+            "b pull ours => conflict\nb finish ours => POSTSroles 1 admin, roles 11 admin, roles 21 admin, roles 31 admin, \
+             users 1, users 11, users 21, users 31",
+        ),
+    ] {
         let script = format!(
             "{other} {EDIT_NOTE}
              {author} UPDATE users SET id = id + 10
              {author} UPDATE users SET id = id + 10; INSERT INTO users (id) VALUES (1)
              {author} UPDATE users SET id = id + 10 WHERE id > 1
-             b choose {side}
+             {choice}
              remote SELECT id, note FROM users ORDER BY id => 1|edited, 32|NULL
              remote SELECT user_id FROM roles ORDER BY 1 => 1, 32"
         );
-        run_scenario(SCHEMA, ROWS, &script);
-        run_scenario_with_migrations(SCHEMA, UNNAMED_ROWS, &script);
+        run_scenario(SCHEMA, ROWS, &script.replace("POSTS", "posts 1 user_id, "));
+        run_scenario_with_migrations(SCHEMA, UNNAMED_ROWS, &script.replace("POSTS", ""));
     }
 }
 
@@ -176,11 +184,12 @@ fn revert_conflicts_with_a_later_primary_key_update() {
 fn counter_of_a_primary_key_update_conflicts_with_an_insert_at_any_version() {
     let (update, insert) =
         ("UPDATE users SET id = 3 WHERE id = 1", "INSERT INTO users (id, total) VALUES (3, 70)");
-    for (theirs, ours, side, total) in [
-        (update, insert, "theirs", 6),
-        (update, insert, "ours", 70),
-        (insert, update, "theirs", 71),
-        (insert, update, "ours", 5),
+    let key_update = "roles 1 admin, roles 3 admin, users 1, users 3";
+    for (theirs, ours, side, discarded, total) in [
+        (update, insert, "theirs", "users 3", 6),
+        (update, insert, "ours", &format!("{key_update}, users 3 total"), 70),
+        (insert, update, "theirs", key_update, 71),
+        (insert, update, "ours", "users 3, users 3 total", 5),
     ] {
         let increment = "UPDATE users SET total = total + 1 WHERE id = 3";
         let (theirs, ours) =
@@ -189,7 +198,7 @@ fn counter_of_a_primary_key_update_conflicts_with_an_insert_at_any_version() {
             let script = format!(
                 "{commits}
                  b sync => conflict
-                 b choose {side}
+                 b finish {side} => {discarded}
                  remote SELECT total FROM users WHERE id = 3 => {total}"
             );
             run_scenario_with_migrations(SCHEMA, UNNAMED_ROWS, &script);
@@ -222,11 +231,11 @@ const DELETE_ACTION_ROWS: &str = "INSERT INTO users (id, name) VALUES (1, 'ann')
 
 #[test]
 fn rejected_replacement_is_undone_with_its_delete_actions() {
-    for (replacement, editor) in [
-        ("REPLACE INTO users SELECT id, name, 'new' FROM users", "ann"),
-        ("DELETE FROM users; INSERT INTO users VALUES (1, 'ann', 'new')", "ann"),
-        // The new name does not conflict, so no row can refer to the old one.
-        ("REPLACE INTO users SELECT id, upper(name), 'new' FROM users", "NULL"),
+    for replacement in [
+        "REPLACE INTO users SELECT id, name, 'new' FROM users",
+        "DELETE FROM users; INSERT INTO users VALUES (1, 'ann', 'new')",
+        // The new name does not conflict, but belongs to the same operation.
+        "REPLACE INTO users SELECT id, upper(name), 'new' FROM users",
     ] {
         for (theirs, ours, side) in
             [(EDIT_NOTE, replacement, "theirs"), (replacement, EDIT_NOTE, "ours")]
@@ -237,8 +246,8 @@ fn rejected_replacement_is_undone_with_its_delete_actions() {
                  b reset HEAD~1
                  b commit
                  b choose {side}
-                 remote SELECT note FROM users WHERE id = 1 => edited
-                 remote SELECT posts.id, likes.id, editor FROM posts, likes, pages => 1|1|{editor}"
+                 remote SELECT name, note FROM users WHERE id = 1 => ann|edited
+                 remote SELECT posts.id, likes.id, editor FROM posts, likes, pages => 1|1|ann"
             );
             run_scenario_with_migrations(DELETE_ACTION_SCHEMA, DELETE_ACTION_ROWS, &script);
         }
@@ -326,14 +335,21 @@ fn undone_swap_of_children_takes_the_swap_of_their_parents_along() {
 }
 
 #[test]
-fn ours_does_not_undo_a_later_key_update_of_a_child_with_a_swap_of_its_parents() {
-    let script = "
-        a push UPDATE projects SET id = 3 - id
-        a push UPDATE issues SET id = 4 WHERE id = 1
-        b commit INSERT INTO issues VALUES (5, 'five', 1)
-        b pull ours => conflict
-        b resolve UPDATE issues SET project = 2 WHERE id = 5
-        b sync
-        remote SELECT issues.id FROM issues JOIN projects ON projects.id = project WHERE name = 'web' ORDER BY 1 => 4, 5";
-    run_scenario(SWAP_SCHEMA, SWAP_ROWS, script);
+fn ours_lists_a_later_key_update_of_a_child_with_a_swap_of_its_parents() {
+    for resolution in [
+        "b stop => foreign_key: issues 5, projects 1
+         b resolve UPDATE issues SET project = 2 WHERE id = 5",
+        "b finish ours => issues 1, issues 1 project, issues 2 project, issues 4, projects 1, projects 2
+         b commit UPDATE issues SET id = 4 WHERE id = 1",
+    ] {
+        let script = format!(
+            "a push UPDATE projects SET id = 3 - id
+             a push UPDATE issues SET id = 4 WHERE id = 1
+             b commit INSERT INTO issues VALUES (5, 'five', 1)
+             {resolution}
+             b sync
+             remote SELECT issues.id FROM issues JOIN projects ON projects.id = project WHERE name = 'web' ORDER BY 1 => 4, 5"
+        );
+        run_scenario(SWAP_SCHEMA, SWAP_ROWS, &script);
+    }
 }

@@ -33,6 +33,43 @@ pub fn run_scenario_with_migrations(schema: &str, rows_sql: &str, script: &str) 
     }
 }
 
+/// Like [`run_scenario_with_migrations`] for a script whose outcome depends on the number of lines before
+/// the migration. A line with the prefix `@2,3` runs only for those numbers, and with `@!2,3` for the others.
+pub fn run_scenario_by_migration_index(schema: &str, rows_sql: &str, script: &str) {
+    for index in 1.. {
+        let select_line =
+            |line| match str::strip_prefix(line, '@').and_then(|it| it.split_once(' ')) {
+                None => Some(line),
+                Some((condition, line)) => {
+                    let mut indexes = condition.trim_start_matches('!').split(',');
+                    (indexes.contains(&&*index.to_string()) != condition.starts_with('!'))
+                        .then_some(line)
+                }
+            };
+        let lines = list_lines(script).into_iter().filter_map(select_line).collect_vec();
+        let Some((first, rest)) = lines.split_at_checked(index) else { return };
+        run_lines(schema, rows_sql, &[first, &["all migrate"], rest].concat());
+    }
+}
+
+/// Syncs `clone`, which must stop, and makes `side` win every round of conflicts. Returns the keys and cells
+/// whose writes are listed as discarded, without generated keys.
+fn finish_sync(clone: &TestClone, side: &str) -> Result<String> {
+    let ConflictPolicy::Choose(side) = parse_policy(side) else { panic!("unknown side {side:?}") };
+    assert_eq!(clone.try_sync().unwrap_err().get_code(), ErrorCode::Conflict);
+    let mut report = clone.resolve(side, None, &[])?;
+    while report.remaining_count > 0 {
+        report = clone.resolve(side, None, &[])?;
+    }
+    clone.try_sync()?;
+    let names = report.writes.discarded.into_iter().map(|write| {
+        let key = write.key.iter().filter(|it| !matches!(it.1, anabranch_client::Value::Uuid(_)));
+        let key = key.map(|(_, value)| value.to_sql_literal().replace('\'', ""));
+        [write.table.clone()].into_iter().chain(key).chain(write.column.clone()).join(" ")
+    });
+    Ok(names.sorted().dedup().join(", "))
+}
+
 fn list_lines(script: &str) -> Vec<&str> {
     script.trim().lines().map(str::trim).collect()
 }
@@ -129,6 +166,7 @@ impl Scenario {
             "conflicts" => {
                 return Ok(clone.list_conflicts()?.iter().map(|it| it.kind.as_str()).join(", "));
             }
+            "finish" => return finish_sync(clone, argument),
             "retire" => {
                 let version = SchemaVersion(argument.parse().unwrap());
                 let client = self.remote.cluster.create_client("tracker");

@@ -26,7 +26,8 @@ fn row_that_returns_to_its_key_survives_the_delete_of_another_row_with_that_key(
          a push INSERT INTO users (id, name) VALUES (1, 'guest')
          a push DELETE FROM users WHERE name = 'guest'
          b commit INSERT INTO users (id, name) VALUES (5, 'joe')
-         b choose ours
+         b pull ours => conflict
+         b finish ours => users 1, users 5
          remote USERS => 1|ann, 2|bob, 3|eve, 5|joe",
     );
 }
@@ -53,7 +54,7 @@ fn restored_key_update_does_not_discard_the_row_that_has_taken_its_key() {
          b choose ours
          a commit UPDATE users SET id = 1 WHERE id = 2
          a pull ours => conflict
-         a conflicts => cell
+         a conflicts => existence
          remote USERS => 1|ann, 2|bob, 3|eve, 5|joe",
     );
 }
@@ -69,7 +70,10 @@ fn restored_key_update_does_not_restore_a_deleted_child_unasked() {
          a commit UPDATE users SET total = 1 WHERE id = 5
          a sync => conflict
          a resolve ours
-         a conflicts => existence, existence",
+         a conflicts => existence
+         a finish ours => roles 1 admin, users 1 name
+         remote USERS => 2|bob, 3|eve, 5|ann
+         remote SELECT * FROM roles => 5|admin",
     );
 }
 
@@ -101,27 +105,28 @@ fn undone_swap_leaves_a_directly_deleted_child_deleted() {
 }
 
 #[test]
-fn undone_swap_leaves_a_cleared_reference_cleared() {
+fn undone_swap_lists_a_cleared_reference() {
     run_script(
         "a push UPDATE users SET id = 5 - id WHERE id > 1
          a push UPDATE issues SET owner = NULL
          a branch cleared
          b commit UPDATE users SET name = 'rob' WHERE id = 2
-         b choose ours
+         b finish ours => issues 1 owner, users 2, users 3
          a sync
-         a revert cleared => conflict
+         a OWNERS => one|eve
+         a commit UPDATE issues SET owner = NULL
+         a revert cleared
          a SELECT count(owner) FROM issues => 0",
     );
 }
 
 #[test]
-fn losing_key_update_of_a_child_does_not_undo_that_of_its_parent_unasked() {
+fn losing_key_update_of_a_child_lists_that_of_its_parent() {
     run_script(
         "a push INSERT INTO issues VALUES (2, 'two', 1)
          b commit UPDATE users SET id = 7 WHERE id = 3; UPDATE issues SET id = 2
-         b sync => conflict
-         b resolve theirs
-         b resolve UPDATE issues SET owner = 7 WHERE id = 1
+         b finish theirs => issues 1, issues 2, users 3, users 7
+         b commit UPDATE users SET id = 7 WHERE id = 3
          b USERS => 1|ann, 2|bob, 7|eve
          b OWNERS => one|eve, two|ann",
     );
@@ -133,10 +138,7 @@ fn winning_reference_keeps_its_parent_against_a_swap() {
         "a push UPDATE issues SET owner = NULL
          a push UPDATE users SET id = 3 - id WHERE id < 3
          b commit UPDATE issues SET owner = 2
-         b sync => conflict
-         b resolve ours
-         b conflicts => foreign_key
-         b resolve ours
+         b finish ours => issues 1 owner, users 1, users 2
          b OWNERS => one|bob",
     );
 }
@@ -209,16 +211,16 @@ fn undone_swap_of_children_leaves_a_swap_of_other_parents() {
 }
 
 #[test]
-fn sql_resolves_a_delete_under_an_undone_key_by_deleting_the_row_under_its_former_key() {
+fn delete_under_an_undone_key_is_repeated_under_the_former_key() {
     run_script(
         "a push UPDATE users SET id = 5 WHERE id = 1
          b sync
          b commit DELETE FROM users WHERE id = 5
          a revert HEAD
          a sync
-         b sync => conflict
-         b resolve DELETE FROM users WHERE id = 1
-         b sync
+         b stop => existence: users 5
+         b finish theirs => users 5
+         b push DELETE FROM users WHERE id = 1
          remote USERS => 2|bob, 3|eve",
     );
 }

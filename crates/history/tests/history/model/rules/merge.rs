@@ -197,10 +197,26 @@ impl Oracle {
         let log = &self.log;
         for reference in &log.get_table(row.path[0]).references {
             let (column, value) = (reference.column, row.values[reference.column]);
-            let writes = match row.writes.get(column) {
+            let mut writes = match row.writes.get(column) {
                 Some(writes) => log.list_newest(writes),
                 None => row.list_inserts().collect(),
             };
+            // A write after a conversion has met the older writes as a computed cell.
+            let get_schema = |write: usize| &log.schemas[log.writes[write].target.version];
+            let is_superseded = |older: usize, write: usize| {
+                log.writes[write].kind == Kind::Update
+                    && log.writes[older].target.version < log.writes[write].target.version
+                    && get_schema(write).is_converted(
+                        get_schema(older),
+                        row.path[0].address.table,
+                        column,
+                    )
+            };
+            writes = writes
+                .iter()
+                .copied()
+                .filter(|&older| !writes.iter().any(|&it| is_superseded(older, it)))
+                .collect();
             let is_meant = |parent: &&Row| {
                 let creations = log.trace_key_changes(&parent.creations);
                 let mut meant =

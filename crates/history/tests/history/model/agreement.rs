@@ -5,7 +5,7 @@ use anabranch_table::RowId;
 
 use super::migration::Migration;
 use super::restores::list_labels;
-use super::rules::log::{CommitSet, Writes};
+use super::rules::log::{CommitSet, Kind, Target, Writes};
 use super::translation::{Translator, get_version_index};
 use super::world::World;
 
@@ -72,6 +72,24 @@ impl World {
         };
         if conflict.kind == ConflictKind::Cell && conflict.columns.iter().all(is_converted) {
             return Some("a reference that a migration computes");
+        }
+        let log = &self.oracle.log;
+        let is_reused_late = |(key, writes): (&Target, &Vec<usize>)| {
+            let mut writes = writes.iter().map(|&write| &log.writes[write]);
+            let is_named = |version, row: &RowId| {
+                get_version_index(version) == key.version
+                    && self.translators[key.version].convert_address(key.address) == *row
+            };
+            key.version < get_version_index(conflict.version)
+                && writes.any(|it| {
+                    commits.contains(it.commit) && it.kind == Kind::Insert && it.history.len() > 1
+                })
+                && conflict.causes.iter().any(|cause| is_named(cause.version, &cause.row))
+        };
+        if matches!(conflict.kind, ConflictKind::Existence | ConflictKind::Moved)
+            && log.write_index.iter().any(is_reused_late)
+        {
+            return Some("a source whose key an older version has reused");
         }
         self.bulk_commits.iter().any(|commit| commits.contains(commit)).then_some("a bulk write")
     }

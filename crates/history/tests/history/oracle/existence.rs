@@ -52,11 +52,18 @@ impl Oracle {
                 it.write.kind != WriteKind::Update || copied.iter().any(|&c| it.is_writing(c))
             });
             writes.iter_mut().for_each(|it| it.write.cells.retain(|c, _| copied.contains(c)));
+            // The writes of older versions to this key are those of another row.
+            let is_new_row = writes
+                .iter()
+                .any(|it| it.write.kind == WriteKind::Insert && it.observed_base.is_none());
             versions.push(writes);
             let amended = self.collect_amended_writes(commits, older).remove(name).into_iter();
             all_amended.extend(
                 amended.flatten().filter(|it| it.column.is_none_or(|c| copied.contains(&c))),
             );
+            if is_new_row {
+                break;
+            }
         }
         (versions, all_amended)
     }

@@ -245,7 +245,10 @@ impl Checker {
         let mut inserts =
             writes.clone().filter(|(_, write)| write.kind == oracle::WriteKind::Insert);
         has_late_update
-            || amendments.any(|amendment| names.contains(&amendment.row))
+            || amendments.any(|it| {
+                names.contains(&it.row)
+                    || (conflict.kind == ConflictKind::Existence && it.version < conflict.version.0)
+            })
             || writes.clone().any(|(_, write)| write.replaces_row)
             || inserts.nth(1).is_some()
     }

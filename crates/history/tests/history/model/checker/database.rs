@@ -148,10 +148,13 @@ impl Database {
             rows.insert(address, row);
             source.map(|source| dropped.remove(&source));
         }
-        let published = published.list_values(&schemas[0]);
-        for (address, (_, values)) in dropped {
+        let published = published.render_rows(&schemas[0]);
+        for (address, (row, values)) in dropped {
+            let is_same = |it: &(&TokenRow, Values)| {
+                it.1 == values || it.0.list_effects() == row.list_effects()
+            };
             assert!(
-                published.get(&address) == Some(&values),
+                published.get(&address).is_some_and(is_same),
                 "a late commit lost {address:?} in a migration"
             );
         }

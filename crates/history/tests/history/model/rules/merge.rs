@@ -82,10 +82,14 @@ impl Oracle {
             source.map(|source| dropped.remove(&source));
         }
 
-        // A migration may drop a row only with the values for which it was published.
+        // A migration may drop a row only with the writes or the values for which it was published.
         let published = self.compute_state(self.published[previous], previous).unwrap();
         let has_late_writes = |(address, row): &(&Address, &Row)| {
-            published.rows.get(address).is_none_or(|it| it.values != row.values)
+            published.rows.get(address).is_none_or(|it| {
+                it.values != row.values
+                    && (it.creations != row.creations
+                        || it.list_cell_writes() != row.list_cell_writes())
+            })
         };
         let lost = dropped.into_iter().filter(has_late_writes);
         let conflicts =

@@ -122,6 +122,7 @@ impl Oracle {
                 }
             }
         }
+        optional_rows.extend(list_overwritten_rows(&before, &after, version));
         let are_ordered = |a: usize, b: usize| {
             a == b
                 || self.commits[a].ancestors.contains(&b)
@@ -336,4 +337,27 @@ fn has_lost_path(before: &Versions, after: &Versions, (version, row): &Versioned
             && !head.contains_key(&target)
             && has_lost_path(before, after, &(version + 1, target))
     })
+}
+
+/// Returns the input rows of the migration to `version` with an unchanged cell that it keeps in `before` and
+/// overwrites in `after`. The client's tests cover the columns that are exempt.
+fn list_overwritten_rows(before: &Versions, after: &Versions, version: u32) -> Vec<VersionedRow> {
+    let is_overwritten = |(name, cells): &(&RowName, &Cells)| {
+        let is_kept = |versions: &Versions, column, value| {
+            let base = &versions.bases[&version];
+            base.list_targets(name)
+                .iter()
+                .any(|target| base.rows[target].get(column) == Some(value))
+        };
+        cells.iter().any(|(column, value)| {
+            after.heads[&(version - 1)].get(name).is_some_and(|new| new[column] == *value)
+                && is_kept(before, column, value)
+                && !is_kept(after, column, value)
+        })
+    };
+    before.heads[&(version - 1)]
+        .iter()
+        .filter(is_overwritten)
+        .map(|(name, _)| (version - 1, name.clone()))
+        .collect()
 }

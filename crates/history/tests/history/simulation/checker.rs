@@ -227,6 +227,8 @@ impl Checker {
         let rows = causes.chain(conflict.rows.iter().map(|row| (conflict.version, row)));
         let names: BTreeSet<_> =
             rows.map(|(version, row)| self.get_row_name(version, row)).collect();
+        let state = self.oracle.compute_state(commits, conflict.version.0);
+        let is_migrated = names.iter().any(|name| state.base.rows.contains_key(name));
         let commits = commits.iter().map(|&number| &self.oracle.commits[number]);
         let mut amendments = commits.clone().flat_map(|commit| &commit.amendments);
         // A removal conflicts with every write that it missed, even if the migrated row is the same.
@@ -240,16 +242,25 @@ impl Checker {
         };
         let has_late_update =
             conflict.kind == ConflictKind::Existence && conflict.causes.iter().any(is_written_late);
-        let writes = commits.flat_map(|commit| commit.writes.values().flatten());
+        let writes = commits.clone().flat_map(|commit| commit.writes.values().flatten());
         let writes = writes.filter(|(name, _)| names.contains(name));
-        let mut inserts =
-            writes.clone().filter(|(_, write)| write.kind == oracle::WriteKind::Insert);
+        let inserts = writes.clone().filter(|(_, write)| write.kind == oracle::WriteKind::Insert);
+        let is_inserted = |it: &&oracle::Commit| {
+            it.writes.get(&conflict.version.0).is_some_and(|rows| {
+                names
+                    .iter()
+                    .filter_map(|name| rows.get(name))
+                    .any(|it| it.kind == oracle::WriteKind::Insert)
+            })
+        };
+        let replaces_migrated_row = is_migrated && commits.clone().any(|it| is_inserted(&it));
         has_late_update
             || amendments.any(|it| {
                 names.contains(&it.row)
                     || (conflict.kind == ConflictKind::Existence && it.version < conflict.version.0)
             })
             || writes.clone().any(|(_, write)| write.replaces_row)
-            || inserts.nth(1).is_some()
+            || inserts.count() > 1
+            || replaces_migrated_row
     }
 }

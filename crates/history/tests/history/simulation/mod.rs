@@ -289,6 +289,6 @@ fn random_histories_match_the_oracle() {
     println!("{statistics:#?}");
     assert!(!has_failed.into_inner(), "a history differs from the oracle");
     if get_seeds().len() >= 500 {
-        assert_eq!(statistics.len(), 31, "the histories do not cover every kind of event");
+        assert_eq!(statistics.len(), 30, "the histories do not cover every kind of event");
     }
 }

@@ -7,42 +7,42 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 ## Open
 
 - [`--as-of` fails for some commits after an irreproducible migration](bug-open-as-of-after-irreproducible-migration.md)
-- [The children of two equal rows end up on one](bug-open-children-of-equal-rows.md)
+- [The children of two equal rows end up on one](bug-children-of-equal-rows.md)
 - [Choices over key updates that the check of a resolution misses](bug-open-choices-over-key-updates.md)
 - [Some commits in doubt still count as shared](bug-open-commits-in-doubt-count-as-shared.md)
-- [A child stays deleted if its two parents return concurrently](bug-open-concurrent-return-of-parents.md)
+- [A child stays deleted if its two parents return concurrently](bug-concurrent-return-of-parents.md)
 - [A conflict that a much later commit has removed is reported](bug-open-conflict-of-first-request.md)
-- [A delete removes one of the identical rows that have replaced its row](bug-open-delete-takes-late-identical-insert.md)
+- [A delete removes one of the identical rows that have replaced its row](bug-delete-takes-late-identical-insert.md)
 - [A copy of a disk image replaces its original's record](bug-open-disk-image-replaces-clone-record.md)
-- [After `theirs` on equal inserts, the winner's next update conflicts](bug-open-equal-insert-conflicts-with-winner.md)
-- [Two equal resolutions insert their row twice under `KEEP`](bug-open-equal-resolutions-insert-twice.md)
-- [An insert conflicts with a late insert and delete of an identical row](bug-open-keep-insert-conflicts-with-late-deleted-insert.md)
-- [Two reinserts of an identical row become one if each has a child](bug-open-keep-reinserts-with-children-fuse.md)
+- [After `theirs` on equal inserts, the winner's next update conflicts](bug-equal-insert-conflicts-with-winner.md)
+- [Two equal resolutions insert their row twice under `KEEP`](bug-equal-resolutions-insert-twice.md)
+- [An insert conflicts with a late insert and delete of an identical row](bug-keep-insert-conflicts-with-late-deleted-insert.md)
+- [Two reinserts of an identical row become one if each has a child](bug-keep-reinserts-with-children-fuse.md)
 - [A late delete cannot win against a reinsert across a REKEY](bug-open-late-delete-cannot-win-against-reinsert.md)
 - [The switch to a migration that fills a local table holds the pushes of its branch](bug-local-step-holds-pushes.md)
 - [The memory of a pull grows with the unpushed commits](bug-open-long-backlog-memory.md)
 - [A repeated sync does not list the rows that `COLLAPSE` dropped](bug-lost-reply-hides-collapsed-row.md)
 - [Open failures of the model tests](bug-open-model-failures.md)
-- [A late move conflicts with a copy that keeps its key](bug-open-move-conflicts-with-unmoved-copy.md)
-- [`ours` against an opposite resolution restores a parent without its child](bug-open-opposite-resolutions-of-cascade.md)
-- [`ours` is refused although our row had returned to its converted key](bug-open-ours-is-refused-after-return-to-converted-key.md)
+- [A late move conflicts with a copy that keeps its key](bug-move-conflicts-with-unmoved-copy.md)
+- [`ours` against an opposite resolution restores a parent without its child](bug-opposite-resolutions-of-cascade.md)
+- [`ours` is refused although our row had returned to its converted key](bug-ours-is-refused-after-return-to-converted-key.md)
 - [`ours` is refused for a retired delete that followed a backfill](bug-open-ours-is-refused-for-delete-after-backfill.md)
-- [`ours` is refused for a winning `ON UPDATE CASCADE`](bug-open-ours-refused-for-repeated-cascade.md)
-- [`ours` cannot delete a row whose grandchild a resolution has restored](bug-open-ours-refused-for-restored-grandchild.md)
+- [`ours` is refused for a winning `ON UPDATE CASCADE`](bug-ours-refused-for-repeated-cascade.md)
+- [`ours` cannot delete a row whose grandchild a resolution has restored](bug-ours-refused-for-restored-grandchild.md)
 - [Opposite resolutions in a clone and its copy lose both writes](bug-open-pull-of-copy-settles-inherited-commits.md)
 - [A recovery can misidentify a branch](bug-recovery-misidentifies-branch.md)
-- [Open failures of the history simulation](bug-open-resolutions.md)
-- [The revert of an edit is lost after a concurrent separation](bug-open-revert-after-separation.md)
-- [A row that `resolve --sql` inserts against a delete lacks its children](bug-open-sql-insert-of-deleted-row-drops-children.md)
-- [`theirs` restores the deleted child of our retracted insert](bug-open-theirs-restores-deleted-child.md)
+- [Open failures of the history simulation](bug-failures-of-generated-histories.md)
+- [The revert of an edit is lost after a concurrent separation](bug-revert-after-separation.md)
+- [A row that `resolve --sql` inserts against a delete lacks its children](bug-sql-insert-of-deleted-row-drops-children.md)
+- [`theirs` restores the deleted child of our retracted insert](bug-theirs-restores-deleted-child.md)
 - [Two reverted deletes leave a child deleted after a retirement](bug-open-two-reverts-lose-child-after-retirement.md)
 - [`ours` deletes an insert after an uncommitted move between two key conversions](bug-open-uncommitted-move-between-conversions.md)
 - [An unpushed key update of an earlier release redirects a write](bug-open-unpushed-key-update-of-earlier-release.md)
 - [A leader that its followers cannot connect to blocks bulk pushes](bug-unreachable-leader-blocks-bulk-push.md)
 - [An upgraded node rebuilds its index at every start](bug-upgraded-node-rebuilds-index.md)
 - [A winning delete retracts all identical late inserts](bug-open-winning-delete-retracts-identical-inserts.md)
-- [A write discards the resolutions of an unfinished merge](bug-open-write-discards-partial-resolution.md)
-- [Updates of and references to two identical late inserts go to one row](bug-open-writes-to-identical-late-inserts-share-row.md)
+- [A write discards the resolutions of an unfinished merge](bug-write-discards-partial-resolution.md)
+- [Updates of and references to two identical late inserts go to one row](bug-writes-to-identical-late-inserts-share-row.md)
 
 ## Fixed in part
 

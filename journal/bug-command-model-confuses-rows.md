@@ -10,7 +10,7 @@ A model that minimized the failing seeds below 850.
 |---|---|
 | 418, 841 | A conflict or a delete of an issue concerns its row of `notes`, also if the commit left that row as it was |
 | 479, 734 | Two issues of one name are one row, although their keys come from different titles |
-| 187 | A `moved` conflict of a note does not name the update of the title that caused it. That conflict is [false](bug-open-move-conflicts-with-unmoved-copy.md), but loses nothing silently |
+| 187 | A `moved` conflict of a note does not name the update of the title that caused it. That conflict is [false](bug-move-conflicts-with-unmoved-copy.md), but loses nothing silently |
 | 150, 806 | A write whose revert had lost is undone again by a choice that it won, or that changed nothing |
 
 ## Cause

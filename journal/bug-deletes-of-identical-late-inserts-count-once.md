@@ -21,7 +21,7 @@ has the same rule. Deletes of release 0.1.0 are exempt.
 
 ## Attempts that failed
 
-None. Updates and references have the same cause, and [remain open](bug-open-writes-to-identical-late-inserts-share-row.md).
+None. Updates and references have the same cause, and [remain open](bug-writes-to-identical-late-inserts-share-row.md).
 
 ## Cost
 

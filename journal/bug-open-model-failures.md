@@ -38,7 +38,7 @@ Of seeds `1400..3400`, 31 failed in release candidate e41e0361, and 15 after the
 [updates that moved no row](bug-choice-undoes-updates-that-moved-no-row.md) were bugs of the product. Most stranded clones were
 [errors of the model](bug-command-model-ignores-hints.md). The seeds in which an unrelated migration has an effect were not minimized.
 
-The history simulation has [its own list](bug-open-resolutions.md). [Seven earlier seeds](bug-command-model-confuses-rows.md) were errors of the command model.
+The history simulation has [its own list](bug-failures-of-generated-histories.md). [Seven earlier seeds](bug-command-model-confuses-rows.md) were errors of the command model.
 
 ## Cause
 

@@ -25,7 +25,7 @@ manual. The exceptions without a fix were not tested again.
 | EXC-40 | A wrong result that 0.1.0 published stays | Impossible without changing released root hashes. `remote status` lists it |
 | EXC-41 | A column that an earlier migration numbered becomes a key | [Fixed](bug-late-commit-redirects-key.md): the late commit conflicts |
 | EXC-42 | Rows that collide in one key exceed the memory limit | [Fixed](bug-colliding-rows-exceed-memory.md) |
-| EXC-50 | A write or a pull discards the resolutions of a stopped merge | [Open](bug-open-write-discards-partial-resolution.md). No commit is lost, and the conflicts are listed again |
+| EXC-50 | A write or a pull discards the resolutions of a stopped merge | [Open](bug-write-discards-partial-resolution.md). No commit is lost, and the conflicts are listed again |
 | EXC-52 | `reset` of a commit that a copy has pushed | [Fixed](bug-commit-applies-twice-after-reset.md) |
 | EXC-54 | Two inserts fuse under `KEEP` | [Fixed](bug-referenced-rows-fuse.md). An edit from before a move is still refused by `revert` |
 | EXC-55 | A counter drifts from its count | Declared with `MERGE SUM` |

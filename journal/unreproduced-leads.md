@@ -27,7 +27,7 @@ In those 128 histories, no restored comment lacked its increment. The count diff
 
 - `ours` for a key update keeps the other side's new comment, and discards its increment. That follows the rules: the increment is the write that the
   conflict names.
-- [The issue can return without its comment](bug-open-opposite-resolutions-of-cascade.md), which is a bug.
+- [The issue can return without its comment](bug-opposite-resolutions-of-cascade.md), which is a bug.
 
 Deletes of a comment with a decrement, and histories of three clones, were not tried.
 

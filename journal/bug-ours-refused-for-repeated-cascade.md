@@ -1,5 +1,8 @@
 # `ours` is refused for a winning `ON UPDATE CASCADE`
 
+Fixed by [the merge guard](merge-guard.md). The choice loop decides the dependent writes.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 A model tester of the fixes.

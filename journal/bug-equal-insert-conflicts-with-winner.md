@@ -1,5 +1,8 @@
 # After `theirs` on equal inserts, the winner's next update conflicts
 
+Fixed by [the merge guard](merge-guard.md). An update supersedes the cell of both equal inserts.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 The model tester of the core.

@@ -1,5 +1,8 @@
 # Two reinserts of an identical row become one if each has a child
 
+Fixed by [the merge guard](merge-guard.md). Used rows do not move, and the guard reports the two reinserts.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 A model that tested the latest fixes of late commits.

@@ -1,5 +1,8 @@
 # `ours` cannot delete a row whose grandchild a resolution has restored
 
+Fixed by [the merge guard](merge-guard.md). The choice loop decides the dependent writes.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 The model tester of the fixes for foreign key actions.

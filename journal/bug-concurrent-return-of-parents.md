@@ -1,5 +1,8 @@
 # A child stays deleted if its two parents return concurrently
 
+Fixed by [the merge guard](merge-guard.md). A child belongs to the operation of the delete that cascaded to it, and returns with that operation or conflicts.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 The model tester of the fixes for foreign key actions.

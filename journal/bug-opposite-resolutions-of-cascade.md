@@ -1,5 +1,8 @@
 # `ours` against an opposite resolution restores a parent without its child
 
+Fixed by [the merge guard](merge-guard.md). Every resolution confirms its winners and reverses whole operations.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 A model, while it tried to reproduce a lead about a counter after three resolutions.

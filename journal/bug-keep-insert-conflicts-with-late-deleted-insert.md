@@ -1,5 +1,8 @@
 # An insert conflicts with a late insert and delete of an identical row
 
+Fixed by [the merge guard](merge-guard.md). The resolution renumbers the insert on the conflict that the guard reports.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 The tester of the core, a model.

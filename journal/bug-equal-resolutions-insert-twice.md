@@ -1,5 +1,8 @@
 # Two equal resolutions insert their row twice under `KEEP`
 
+Fixed by [the merge guard](merge-guard.md). Concurrent inserts of `resolve --sql` with one content key conflict.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 The tester of the fixes, a model.

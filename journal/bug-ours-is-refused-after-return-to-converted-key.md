@@ -1,5 +1,8 @@
 # `ours` is refused although our row had returned to its converted key
 
+Fixed by [the merge guard](merge-guard.md). The choice loop decides the dependent writes.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 A model tester, as a regression of [an earlier fix](bug-ours-deletes-insert-at-converted-key.md).

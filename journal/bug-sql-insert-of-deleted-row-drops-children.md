@@ -1,5 +1,8 @@
 # A row that `resolve --sql` inserts against a delete lacks its children
 
+Fixed by [the merge guard](merge-guard.md). Writing a row with a key conflict first chooses the side that has it, which restores the whole operation.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 The tester of the core, a model.

@@ -1,5 +1,8 @@
 # The children of two equal rows end up on one
 
+Fixed by [the merge guard](merge-guard.md). A row with a child no longer moves, so the two inserts conflict.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 A model tester, for a row of `resolve --sql`.

@@ -1,5 +1,8 @@
 # A late move conflicts with a copy that keeps its key
 
+Fixed by [the merge guard](merge-guard.md). The guard compares the exact source of the written row.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 The command model, with seed 187, and the model that checked the changes to it.

@@ -1,5 +1,7 @@
 # Open failures of the history simulation
 
+Superseded by [the merge guard](merge-guard.md). The engine that these seeds ran on is gone, and the generated histories draw other numbers now, so the seeds cannot be repeated. Seeds 6157 and 6662 cannot recur, because a choice writes no rows, which both oracles assert. Seed 6638 was a late delete against a newer delete and insert of its key, and is the scenario `late_delete_conflicts_with_newer_reinsert`.
+
 ## Who found it
 
 The history simulation, mostly in its first 8,000 seeds.

@@ -1,5 +1,8 @@
 # `theirs` restores the deleted child of our retracted insert
 
+Fixed by [the merge guard](merge-guard.md). The choice loop discards the dependent writes, and nothing returns implicitly.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 A model tester of the fixes.

@@ -1,5 +1,8 @@
 # The revert of an edit is lost after a concurrent separation
 
+Fixed by [the merge guard](merge-guard.md). A move conflicts with a concurrent retraction of its insert, and yields to it.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 The model tester of the fixes for separated rows.

@@ -1,5 +1,8 @@
 # Updates of and references to two identical late inserts go to one row
 
+Fixed by [the merge guard](merge-guard.md). An update or a reference applies only to the source row that its author saw.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 The tester of the core, a model.

@@ -1,5 +1,8 @@
 # A write discards the resolutions of an unfinished merge
 
+Fixed by [the merge guard](merge-guard.md). The clone keeps the choices and merges again.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 The report on admitted bugs (K19), by a model.

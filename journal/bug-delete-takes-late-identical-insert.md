@@ -1,5 +1,8 @@
 # A delete removes one of the identical rows that have replaced its row
 
+Fixed by [the merge guard](merge-guard.md). A delete conflicts if a late commit has put another row under its key.
+The scripts below now pass. The rest of this file describes the former engine.
+
 ## Who found it
 
 The tester of the core, a model.

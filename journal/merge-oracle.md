@@ -1,0 +1,76 @@
+# An oracle for the merge rules
+
+## The problem
+
+The engine reads a bounded window of the log, and stores a restore as amendments. The rules are defined on whole histories, with restores that name the writes which stand.
+That the two agree was argued and never run. The former oracle could not show it: it had copied the engine's special cases one by one, so it shared their errors.
+
+## First, the model's two failures
+
+The Python model of the rules failed 2 of 2,000 long histories (seeds 101410 and 101681). In both, a late insert and an equal newer insert had become one row. One clone
+deleted the late row at the older version, and another the joined row at the newer one. The rules merge that, and the row is gone, which both authors wanted.
+
+It was a gap of the checker. It looked for one row with all tokens of the newer delete, although the older delete had removed one of them. It now looks for the tokens that
+remain. Afterwards both seeds, all 2,000 long histories and the 32 scenarios passed, and all 44 faulty variants of the rules were still detected. So the exception that joins
+equal inserts across versions was built. The history is the scenario `deletes_of_joined_inserts_at_two_versions_merge`.
+
+## The design
+
+`crates/history/tests/history/model` runs each command in three places:
+
+| Part | Knows | Checks |
+|---|---|---|
+| The engine | SQL, trees, the window | |
+| The oracle (`rules/`) | Whole sets of commits and writes | Rows at every version, the presence of a conflict, the recorded writes, and the verdict of a revert |
+| The checker (`checker/`) | Statements, ancestry and reports; each row has a hidden token | That the oracle's rows are those that the authors meant |
+
+The oracle does not choose what a resolution discards, because bisection may select another cause. It merges the engine's amendments as restores, and the checker requires that
+the winning side keeps its writes, that nothing returns which both sides had discarded, and that every discarded write is listed. At each conflict both sides are tried, and
+the side with the newest version must be able to win. A third of the merges use the remote's index and the others a clone's log, and 15% of the histories store commits of more
+than 0 to 2 rows as bulk writes.
+
+The ranking of the model, keyed by `row_number()`, is refused by the product. The port copies the second issue of each title instead, and adds a real `REKEY` beside the
+model's `UPDATE issue SET id = code`.
+
+## What it found
+
+The first run had the guard and the choice loop, but no renumbering. 245 of 1,000 hostile histories failed.
+
+| Failure | Histories | Cause |
+|---|---|---|
+| A side could not win | 169 | The amendment of a reinsert lost its kind |
+| A missed conflict of a reference | 37 | A child passed to a row that was reinserted within one commit |
+| An invalid commit | 10 | The amendment of a bulk swap counted as a write of a key column |
+| A choice discarded a write of the winner, or gave other rows | 3 | Commits that a clone had pulled after its last commit counted as the other side's |
+| A write passed to another ranked copy | 6 | Copies without lineage |
+
+Later ranges found a renumbered insert that a choice discarded without listing it, an increment that was lost when a choice retracted the late delete that had hidden it, and
+ranked copies whose conflicts depended on the order of arrival. The last one is a bug of 0.2.0 too.
+
+## Where the rules changed
+
+These are corrections of the rules, made in the oracle and in its checker.
+
+| Counterexample | Change |
+|---|---|
+| A late commit deletes a row that the migration drops, and another inserts it again with equal values. Nothing differs from the publication | A dropped row must have the writes *or the values* that it had then |
+| A newer commit deletes a group, and a late commit deletes its last member | A plain delete merges if its migrated row is gone and has not moved |
+| A late commit changes the sum of a group that a newer commit has deleted | That conflicts, as in 0.2.0. The model had merged it |
+| Late commits change a converted reference and change it back, and a newer commit writes it | A converted reference is a computed cell, so only a changed value conflicts |
+| A user reverts an insert that a merge has renumbered | The revert discards the copy, as in 0.2.0. The model refused it |
+
+## What failed
+
+- **Translating the engine's moves into the model's `renumber` writes.** The model keeps a moved insert in effect and hides it, whereas the engine retracts it. Inferring one from
+  the other failed for a copy that moves again, and for a revert of a copy: 130 of 200 histories of identical inserts, and still 11 of 400 after two repairs. With the engine's
+  representation in the oracle, the translation needs no inference, and 1 of 400 remained, which was a real bug.
+- **Sharing one `LogTimeline` between the merges of a reordered log.** It caches one branch, and gave `UnknownParent` in 130 of 300 histories. That looked like an engine bug.
+- **Making the former oracle agree exactly.** On the new engine it reported conflicts in 73 of 600 histories that the rules merge on purpose. It now keeps the values of all merge
+  rules, plain conflicts, claims and lost rows on generated schemas, and accepts any conflict on a key that was amended, changed or reused. That is weaker than before on
+  those keys, where it no longer compares conflicts. The new oracle does, but only on its own schema.
+
+## What it does not compare
+
+The engine may report a conflict that the oracle lacks only under a conservative rule, and each is counted. Two cases are not generated: a ranking behind a converted key, for which
+the engine keeps a copy that the rules would replace, and a branch that takes a cleanup before `main` has merged it, which the engine checks only at that merge. A choice that
+accepts a dropped row is run, but not continued.

@@ -55,7 +55,9 @@ fn create_migration(query: &str) -> String {
 
 /// Merges `late` with a grant to Ann in both orders. `expected` is the admin's name, or a conflict.
 fn check_grant(rows: &str, query: &str, late: &str, expected: Option<&str>) {
-    for (first, second, remaining) in [("a", "b", "Ann"), ("b", "a", "NULL")] {
+    // A new name is no cause of the conflict, so it stands if the late commit loses.
+    let name = if late.contains("upper(name)") { "ANN" } else { "Ann" };
+    for (first, second, remaining) in [("a", "b", name), ("b", "a", "NULL")] {
         let outcome = if expected.is_some() { "" } else { " => conflict" };
         let script = format!(
             "a publish {}
@@ -298,13 +300,13 @@ fn row_that_only_selects_the_copied_row_is_not_its_source() {
         "WITH u AS (SELECT * FROM users) SELECT team, name, manager FROM u \
          WHERE EXISTS (SELECT 1 FROM users o WHERE o.team = u.team AND o.manager > u.manager)",
     ] {
-        for (assignment, expected) in [
-            ("manager = 30 WHERE id = 5", None),
-            ("manager = 30, name = 'ANN' WHERE id = 5", None),
-            ("manager = 0 WHERE id = 6", None),
-            ("manager = 30 - manager", None),
-            ("manager = 15, name = 'ANN' WHERE id = 5", Some("ANN")),
-            ("manager = manager + 100, name = upper(name)", Some("ANN")),
+        for (assignment, outcome) in [
+            ("manager = 30 WHERE id = 5", " => conflict"),
+            ("manager = 30, name = 'ANN' WHERE id = 5", " => conflict"),
+            ("manager = 0 WHERE id = 6", " => conflict"),
+            ("manager = 30 - manager", " => conflict"),
+            ("manager = 15, name = 'ANN' WHERE id = 5", ""),
+            ("manager = manager + 100, name = upper(name)", ""),
         ] {
             let script = format!(
                 "a publish CREATE TABLE deputies (team INTEGER PRIMARY KEY, name TEXT, \
@@ -312,12 +314,11 @@ fn row_that_only_selects_the_copied_row_is_not_its_source() {
                 a push UPDATE deputies SET phone = '1'
                 b commit UPDATE users SET {assignment}
                 b migrate
-                b sync{}
+                b sync{outcome}
                 b pull theirs
                 b sync
                 remote SELECT name, phone FROM deputies => {}|1",
-                if expected.is_some() { "" } else { " => conflict" },
-                expected.unwrap_or("Ann")
+                if assignment.contains("name") { "ANN" } else { "Ann" }
             );
             run_scenario(SCHEMA, rows, &script);
         }

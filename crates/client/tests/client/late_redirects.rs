@@ -78,7 +78,9 @@ fn key_that_two_pushes_free_and_reuse_conflicts() {
     let copy_users = "CREATE TABLE accounts (login TEXT PRIMARY KEY, name TEXT, state TEXT); \
         WITH w AS (SELECT * FROM users) INSERT INTO accounts SELECT login, name, 'new' FROM w";
     let close_account = "UPDATE accounts SET state = 'closed' WHERE name = 'Ito'";
-    for (migration, newer) in [(REKEY_USERS, GRANT_ROLE), (copy_users, close_account)] {
+    for (migration, newer, kind) in
+        [(REKEY_USERS, GRANT_ROLE, "foreign_key"), (copy_users, close_account, "moved")]
+    {
         let script = format!(
             "a publish {migration}
             a sync
@@ -90,7 +92,7 @@ fn key_that_two_pushes_free_and_reuse_conflicts() {
             c migrate
             c sync
             a sync => conflict
-            a conflicts => moved
+            a conflicts => {kind}
             a pull theirs
             a sync
             remote SELECT count(*) FROM grants => 0"
@@ -129,18 +131,24 @@ fn reuse_of_a_derived_key_merges_without_a_concurrent_reference() {
 }
 
 #[test]
-fn late_commit_that_redirects_a_reference_cannot_win() {
-    let script = format!(
+fn late_commit_that_redirects_a_reference_wins_only_by_discarding_it() {
+    let setup = format!(
         "a publish {REKEY_USERS}
         a push {GRANT_ROLE}
         b commit UPDATE users SET login = 'sito' WHERE id = 1; {INSERT_ROY}
         b migrate
-        b pull ours => conflict
-        b pull theirs
-        b push UPDATE users SET login = 'sito' WHERE name = 'Ito'
-        remote {SELECT_ADMINS} => 1|Ito"
+        b stop => foreign_key: grants 1, users"
     );
-    run_scenario(USERS, USER_ROWS, &script);
+    for choice in [
+        "b pull theirs\nb push UPDATE users SET login = 'sito' WHERE name = 'Ito'".to_owned(),
+        format!("b choose ours\nremote {SELECT_ADMINS} => 0|NULL\nb push {GRANT_ROLE}"),
+    ] {
+        run_scenario(
+            USERS,
+            USER_ROWS,
+            &format!("{setup}\n{choice}\nremote {SELECT_ADMINS} => 1|Ito"),
+        );
+    }
 }
 
 #[test]
@@ -370,7 +378,7 @@ fn format_event_replacement(migrations: &[&str], newer: Option<&str>, late: &str
 }
 
 #[test]
-fn reinserts_of_an_identical_row_at_two_versions_stay_two_rows() {
+fn reinserts_of_an_identical_row_at_two_versions_conflict() {
     let keyed_events = format!("{EVENTS}; {REKEY_EVENTS}");
     for (schema, migrations) in [
         (keyed_events.as_str(), &[CREATE_UNRELATED][..]),
@@ -385,7 +393,11 @@ fn reinserts_of_an_identical_row_at_two_versions_stay_two_rows() {
                 {second} sync => conflict
                 remote {COUNT_EVENTS} => 1
                 {second} choose {side}
+                remote {COUNT_EVENTS} => 1
+                a pull
+                a push {INSERT_EVENT}
                 remote {COUNT_EVENTS} => 2
+                {first} pull
                 {first} push {INSERT_EVENT}
                 remote {COUNT_EVENTS} => 3"
             );
@@ -399,9 +411,13 @@ fn deletes_of_different_identical_rows_conflict() {
     let publish_unrelated = format!("a publish {CREATE_UNRELATED}\n");
     let insert_other = "INSERT INTO events VALUES ('e1', 'other')";
     for later in ["", &publish_unrelated] {
-        for (rows_sql, side) in
-            [(insert_other, "theirs"), (insert_other, "ours"), (INSERT_EVENT, "theirs")]
-        {
+        let repeat_delete = format!("remote {COUNT_EVENTS} => 1\nc push DELETE FROM events\n");
+        // In the last two cases, an insert loses instead of a delete.
+        for (rows_sql, side, repetition) in [
+            (insert_other, "theirs", &*repeat_delete),
+            (insert_other, "ours", ""),
+            (INSERT_EVENT, "theirs", ""),
+        ] {
             let script = format!(
                 "a publish {REKEY_EVENTS}
                 {later}b commit INSERT INTO events VALUES ('b', 'ping')
@@ -412,9 +428,7 @@ fn deletes_of_different_identical_rows_conflict() {
                 c push DELETE FROM events => conflict
                 remote {COUNT_EVENTS} => 0
                 c choose {side}
-                remote {COUNT_EVENTS} => 1
-                c push DELETE FROM events
-                remote {COUNT_EVENTS} => 0"
+                {repetition}remote {COUNT_EVENTS} => 0"
             );
             run_scenario(EVENTS, rows_sql, &script);
         }
@@ -422,13 +436,15 @@ fn deletes_of_different_identical_rows_conflict() {
 }
 
 #[test]
-fn deletes_of_one_identical_row_merge() {
+fn delete_conflicts_with_the_renumbering_of_its_identical_row() {
     let script = format!(
         "a publish {REKEY_EVENTS}
         a push DELETE FROM events
         b commit INSERT INTO events VALUES ('b', 'ping')
         b migrate
-        b push DELETE FROM events
+        b commit DELETE FROM events
+        b stop => moved: events, events
+        b choose ours
         remote {COUNT_EVENTS} => 0"
     );
     run_scenario(EVENTS, INSERT_EVENT, &script);

@@ -21,17 +21,35 @@ const HOLDERS: &str = "remote SELECT g.id, name FROM grants g \
 #[test]
 fn child_merges_with_a_write_that_keeps_its_row() {
     let writes = [
-        format!("{DELETE}; {INSERT}"),
+        format!("{DELETE}; {ROWS} ON CONFLICT DO NOTHING; UPDATE users SET visits = 0"),
         INSERT.replace("INSERT", "REPLACE"),
         format!("{INSERT} ON CONFLICT (id) DO UPDATE SET name = excluded.name"),
+    ];
+    for (write, grant) in iproduct!(&writes, GRANTS) {
+        let name = if write.starts_with(DELETE) { "Alice" } else { "Albert" };
+        let script = format!(
+            "a push {write}; INSERT INTO users (id) VALUES (3)\nb push {grant}\n{HOLDERS} => 1|{name}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_conflicts_with_a_different_reinsert_within_one_commit() {
+    let writes = [
+        format!("{DELETE}; {INSERT}"),
         format!("DELETE FROM users; {ROWS}; UPDATE users SET name = 'Albert' WHERE id = 1"),
     ];
     for (write, grant) in iproduct!(&writes, GRANTS) {
-        run_scenario(
-            SCHEMA,
-            ROWS,
-            &format!("a push {write}\nb push {grant}\n{HOLDERS} => 1|Albert"),
+        let script = format!(
+            "a push {write}
+             b commit {grant}
+             b stop => foreign_key: grants 1, users 1
+             b resolve UPDATE grants SET holder = holder, login = login
+             b sync
+             {HOLDERS} => 1|Albert"
         );
+        run_scenario(SCHEMA, ROWS, &script);
     }
 }
 
@@ -70,8 +88,8 @@ fn revert_of_a_reinsert_restores_the_former_row_with_its_child() {
 }
 
 #[test]
-fn new_child_follows_an_imported_row_only_if_that_was_equal() {
-    for (login, expected) in [("al", "AL"), ("bert", "")] {
+fn new_child_does_not_follow_an_imported_row_that_replaces_its_parent() {
+    for login in ["al", "bert"] {
         let remote = Remote::start(&[SCHEMA], ROWS);
         let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
         other.commit_sql(GRANTS[1]);
@@ -81,12 +99,13 @@ fn new_child_follows_an_imported_row_only_if_that_was_equal() {
         clone.import_rows("users", input.as_bytes(), &Default::default()).unwrap();
         clone.commit_sql("UPDATE users SET login = upper(login)");
         clone.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
-        assert_eq!(clone.query("SELECT login FROM grants"), expected);
+        assert_eq!(clone.query("SELECT login FROM grants"), "");
+        assert_eq!(clone.query("SELECT login FROM users"), login.to_uppercase());
     }
 }
 
 #[test]
-fn new_child_follows_our_rename_after_a_reload() {
+fn new_child_conflicts_with_our_rename_after_a_reload() {
     let grants = "INSERT INTO grants SELECT id + 1, id, NULL FROM users";
     let reload = format!("DELETE FROM users; {ROWS}, (3, 'cy', 'Cy', 0)");
     let (many_users, delete) = (render_user_inserts(5000), "DELETE FROM users WHERE id > 2");
@@ -102,7 +121,9 @@ fn new_child_follows_our_rename_after_a_reload() {
             "a push {}
              b edit {edit}
              b commit UPDATE users SET login = 'alice' WHERE id = 1
-             b choose ours
+             b stop => foreign_key: grants 1, users 1
+             b resolve UPDATE grants SET login = 'alice' WHERE id = 1
+             b sync
              remote SELECT login FROM grants WHERE id = 1 => alice",
             GRANTS[1]
         );
@@ -111,7 +132,7 @@ fn new_child_follows_our_rename_after_a_reload() {
 }
 
 #[test]
-fn ours_is_refused_if_a_rename_cannot_be_told_from_many_replacements() {
+fn new_child_conflicts_with_a_rename_among_many_replacements() {
     for last_id in [4300, 10_100] {
         let users = render_user_inserts(last_id);
         let replacements = users.replace("(id) SELECT i", "(id, login) SELECT i, 'new' || i");
@@ -119,7 +140,7 @@ fn ours_is_refused_if_a_rename_cannot_be_told_from_many_replacements() {
             "a push {}
              b edit DELETE FROM users WHERE id > 2; {replacements}
              b commit UPDATE users SET login = 'alice' WHERE id = 1
-             b pull ours => conflict
+             b stop => foreign_key: grants 1, users 1
              b resolve UPDATE grants SET login = 'alice'
              b sync
              {HOLDERS} => 1|Alice",
@@ -138,23 +159,27 @@ fn render_user_inserts(last_id: usize) -> String {
 }
 
 #[test]
-fn reinsert_conflicts_if_a_migration_has_replaced_a_column() {
+fn late_child_conflicts_with_a_reinsert_after_a_migration() {
     let (add, drop) =
         ("ALTER TABLE users ADD COLUMN title TEXT", "ALTER TABLE users DROP COLUMN name");
-    for (migration, cells, outcome) in [
-        (&*format!("{add}; UPDATE users SET title = name; {drop}"), "0, 'Albert'", " => conflict"),
-        (&*format!("{add}; UPDATE users SET title = name; {drop}"), "0, NULL", " => conflict"),
-        (add, "'Alice', 0, 'Dr'", ""),
-        (drop, "0", ""),
+    for (migration, cells) in [
+        (&*format!("{add}; UPDATE users SET title = name; {drop}"), "0, 'Albert'"),
+        (&*format!("{add}; UPDATE users SET title = name; {drop}"), "0, NULL"),
+        (add, "'Alice', 0, 'Dr'"),
+        (drop, "0"),
     ] {
         let script = format!(
-            "b commit {}
+            "b commit {grant}
              a push {DELETE}
              a publish {migration}
              a push INSERT INTO users VALUES (1, 'al', {cells})
              b migrate
-             b sync{outcome}",
-            GRANTS[0]
+             b stop => foreign_key: grants 1, users 1
+             b pull theirs
+             b SELECT count(*) FROM grants => 0
+             b push {grant}
+             remote SELECT id, holder FROM grants => 1|1",
+            grant = GRANTS[0]
         );
         run_scenario(SCHEMA, ROWS, &script);
     }
@@ -167,10 +192,11 @@ fn child_is_not_written_again_for_a_rekeyed_row_that_replaced_its_parent() {
         (id INTEGER PRIMARY KEY, holder INTEGER REFERENCES users ON DELETE CASCADE, role TEXT)";
     let rows =
         "INSERT INTO users VALUES (1, 'al', 'Alice'); INSERT INTO grants VALUES (1, 1, 'reader')";
-    for (late, outcome, expected) in [
-        ("DELETE FROM users; INSERT INTO users VALUES (2, 'al', 'Albert')", " => conflict", "NULL"),
-        ("DELETE FROM users; INSERT INTO users VALUES (1, 'al', 'Albert')", " => conflict", "NULL"),
-        ("DELETE FROM grants; UPDATE users SET name = 'Ali'", "", "Ali"),
+    let repeat = "a commit INSERT INTO grants SELECT 1, id, 'admin' FROM users\n";
+    for (late, repeat, expected) in [
+        ("DELETE FROM users; INSERT INTO users VALUES (2, 'al', 'Albert')", "", "NULL"),
+        ("DELETE FROM users; INSERT INTO users VALUES (1, 'al', 'Albert')", "", "NULL"),
+        ("DELETE FROM grants; UPDATE users SET name = 'Ali'", repeat, "Ali"),
     ] {
         let script = format!(
             "b commit {late}
@@ -179,9 +205,10 @@ fn child_is_not_written_again_for_a_rekeyed_row_that_replaced_its_parent() {
             b sync
             a retire 1
             a commit UPDATE grants SET role = 'admin'
-            a pull ours{outcome}
+            a stop => existence: grants 1
+            a pull ours => conflict
             a pull theirs
-            a sync
+            {repeat}a sync
             remote SELECT max(name) FROM grants JOIN users ON holder = users.id => {expected}"
         );
         run_scenario(schema, rows, &script);
@@ -320,6 +347,16 @@ const KEYLESS_ROWS: &str = "INSERT INTO users VALUES ('al', 'Alice')";
 const KEYLESS_GRANT: &str = "INSERT INTO grants VALUES (1, 'al')";
 const KEYLESS_HOLDERS: &str = "remote SELECT name FROM grants JOIN users USING (login)";
 
+/// Returns the lines in which the sync of `clone` stops, and the child is given to Ali.
+fn format_reassignment(clone: &str) -> String {
+    format!(
+        "{clone} stop => foreign_key: grants 1, users
+         {clone} resolve UPDATE grants SET login = 'al'
+         {clone} sync
+         {KEYLESS_HOLDERS} => Ali"
+    )
+}
+
 #[test]
 fn child_conflicts_with_another_row_that_takes_a_value_without_a_primary_key() {
     let insert = "INSERT INTO users VALUES ('al', 'Albert')";
@@ -330,10 +367,14 @@ fn child_conflicts_with_another_row_that_takes_a_value_without_a_primary_key() {
         ),
         format!("a commit UPDATE users SET login = 'alice'; {insert}"),
     ] {
-        for script in [
-            format!("a sync\nb sync => conflict\nb choose theirs\n{KEYLESS_HOLDERS}"),
+        // The deleted row returns beside the new one, which is a second conflict.
+        let second_choice = if writes.contains("DELETE") { "b resolve ours\n" } else { "" };
+        for script in [ format!("a sync\nb sync => conflict\nb choose theirs\n{KEYLESS_HOLDERS}"),
             format!("b sync\na sync => conflict\na choose theirs\n{KEYLESS_HOLDERS} => Alice"),
-            format!("a sync\nb pull ours\nb sync\n{KEYLESS_HOLDERS} => Alice"),
+            format!(
+                "a sync\nb stop => foreign_key: grants 1, users\nb resolve ours\n{second_choice}b sync
+                 {KEYLESS_HOLDERS} => Alice"
+            ),
             format!(
                 "a sync\nb sync => conflict\nb resolve UPDATE grants SET login = 'al'
                  b sync\n{KEYLESS_HOLDERS} => Albert"
@@ -346,7 +387,7 @@ fn child_conflicts_with_another_row_that_takes_a_value_without_a_primary_key() {
 }
 
 #[test]
-fn child_merges_with_a_write_that_keeps_its_row_without_a_primary_key() {
+fn child_conflicts_with_the_replacement_of_a_row_without_a_primary_key() {
     let replace = "a commit REPLACE INTO users VALUES ('al', 'Ali')";
     let (delete, insert) = ("a commit DELETE FROM users", "INSERT INTO users VALUES ('al', 'Ali')");
     for writes in [
@@ -358,16 +399,18 @@ fn child_merges_with_a_write_that_keeps_its_row_without_a_primary_key() {
             "a commit UPDATE users SET login = 'x'\na commit UPDATE users SET login = 'al'\n{replace}"
         ),
     ] {
-        for syncs in ["a sync\nb sync", "b sync\na sync"] {
-            let script =
-                format!("b commit {KEYLESS_GRANT}\n{writes}\n{syncs}\n{KEYLESS_HOLDERS} => Ali");
+        for (first, second) in [("a", "b"), ("b", "a")] {
+            let script = format!(
+                "b commit {KEYLESS_GRANT}\n{writes}\n{first} sync\n{}",
+                format_reassignment(second)
+            );
             run_scenario(KEYLESS_SCHEMA, KEYLESS_ROWS, &script);
         }
     }
 }
 
 #[test]
-fn child_merges_with_a_replace_after_deletes_of_rows_that_it_did_not_refer_to() {
+fn child_conflicts_with_a_replace_after_deletes_of_rows_that_it_did_not_refer_to() {
     let replace = |name| format!("REPLACE INTO users VALUES ('al', '{name}')");
     for (deletes, writes) in iproduct!(
         [
@@ -390,17 +433,18 @@ fn child_merges_with_a_replace_after_deletes_of_rows_that_it_did_not_refer_to() 
              b pull
              a push {KEYLESS_GRANT}
              {writes}
-             b sync
-             {KEYLESS_HOLDERS} => Ali",
-            replace("Albert")
+             {}",
+            replace("Albert"),
+            format_reassignment("b")
         );
         run_scenario(KEYLESS_SCHEMA, KEYLESS_ROWS, &script);
     }
 }
 
 #[test]
-fn parent_without_a_primary_key_is_followed_through_a_bulk_delete() {
-    for (name, outcome, holders) in [("Alice", "", " => Ali"), ("Albert", " => conflict", "")] {
+fn child_conflicts_with_a_bulk_delete_of_a_parent_without_a_primary_key() {
+    let discard = format!("b sync => conflict\nb choose theirs\n{KEYLESS_HOLDERS}");
+    for (name, resolution) in [("Alice", format_reassignment("b")), ("Albert", discard)] {
         let script = format!(
             "b commit {KEYLESS_GRANT}
              a commit DELETE FROM users
@@ -408,9 +452,7 @@ fn parent_without_a_primary_key_is_followed_through_a_bulk_delete() {
                  (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < 10100) \
                  INSERT INTO users SELECT 'u' || i, '' FROM series
              a push DELETE FROM users; INSERT INTO users VALUES ('al', 'Ali')
-             b sync{outcome}
-             b choose theirs
-             {KEYLESS_HOLDERS}{holders}"
+             {resolution}"
         );
         run_scenario(KEYLESS_SCHEMA, KEYLESS_ROWS, &script);
     }
@@ -451,7 +493,7 @@ fn child_conflicts_with_another_row_after_a_retraction_without_a_primary_key() {
 }
 
 #[test]
-fn child_merges_with_its_row_after_a_retraction_without_a_primary_key() {
+fn child_conflicts_with_a_replace_after_a_retraction_without_a_primary_key() {
     let replace = |name| format!("REPLACE INTO users VALUES ('al', '{name}')");
     let child = format!("b pull\nb commit {KEYLESS_GRANT}");
     let [reverted, _, replaced, _] = list_keyless_retractions("Alice");
@@ -464,10 +506,8 @@ fn child_merges_with_its_row_after_a_retraction_without_a_primary_key() {
         format!("a push {KEYLESS_ROWS}\na push {}\n{child}\na revert HEAD\na sync", replace("Al")),
         format!("a push {KEYLESS_ROWS}\n{child}\na revert HEAD\na revert HEAD\na sync"),
     ] {
-        let script = format!(
-            "{writes}\na pull\na push {}\nb sync\n{KEYLESS_HOLDERS} => Ali",
-            replace("Ali")
-        );
+        let script =
+            format!("{writes}\na pull\na push {}\n{}", replace("Ali"), format_reassignment("b"));
         run_scenario(KEYLESS_SCHEMA, "INSERT INTO users VALUES (NULL, 'Bob')", &script);
     }
 }

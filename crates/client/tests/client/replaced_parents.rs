@@ -96,18 +96,24 @@ fn child_of_a_third_clone_conflicts_with_the_replacement_of_its_parent() {
 }
 
 #[test]
-fn child_stays_with_the_row_that_sql_has_made_of_both_inserts() {
+fn sql_gives_a_child_to_the_row_that_it_has_made_of_both_inserts() {
     let resolutions = [
-        ("edit", "UPDATE issues SET title = 'both', slug = 'x' WHERE id = 7", "both"),
-        ("commit", "DELETE FROM issues WHERE id = 8", "winner"),
+        (
+            "edit",
+            "b attempt UPDATE issues SET title = 'both', slug = 'x' WHERE id = 7
+             b conflicts => foreign_key
+             b resolve UPDATE comments SET issue = 7",
+            "both",
+        ),
+        ("commit", "b resolve DELETE FROM issues WHERE id = 8", "winner"),
     ];
-    for ((loser, child), (command, sql, parent)) in LOSERS.into_iter().zip(resolutions) {
+    for ((loser, child), (command, resolution, parent)) in LOSERS.into_iter().zip(resolutions) {
         let script = format!(
             "a push {WINNER}
              b commit {loser}
              b {command} {child}
              b sync => conflict
-             b resolve {sql}
+             {resolution}
              b push INSERT INTO events VALUES (1)
              {PARENTS} => {parent}"
         );
@@ -124,7 +130,7 @@ fn child_conflicts_with_the_reuse_of_its_unique_value() {
     ] {
         for (pushed, committed, side, parent) in [
             (reuse, child, "theirs", ""),
-            (reuse, child, "ours", " => first"),
+            (reuse, child, "ours => conflict\nb conflicts => unique\nb resolve ours", " => first"),
             (child, reuse, "theirs", " => first"),
             (child, reuse, "ours", ""),
         ] {
@@ -177,7 +183,6 @@ fn child_merges_if_its_parent_has_its_unique_value_again() {
                 "UPDATE issues SET slug = 'f' WHERE id = 1"
             ],
             ["UPDATE issues SET id = 3 WHERE id = 1", "UPDATE issues SET slug = 't' WHERE id = 2"],
-            ["DELETE FROM issues WHERE id = 1", "INSERT INTO issues VALUES (1, 'first', 'f')"],
         ],
         [("a", "b"), ("b", "a")]
     ) {
@@ -186,6 +191,23 @@ fn child_merges_if_its_parent_has_its_unique_value_again() {
              a commit {later}
              b commit INSERT INTO comments VALUES (1, NULL, 'f')
              {first} sync
+             {second} sync
+             {PARENTS} => first"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_conflicts_with_an_equal_reinsert_in_a_later_commit() {
+    for (first, second) in [("a", "b"), ("b", "a")] {
+        let script = format!(
+            "a commit DELETE FROM issues WHERE id = 1
+             a commit INSERT INTO issues VALUES (1, 'first', 'f')
+             b commit INSERT INTO comments VALUES (1, NULL, 'f')
+             {first} sync
+             {second} stop => foreign_key: comments 1, issues 1
+             {second} resolve UPDATE comments SET slug = 'f'
              {second} sync
              {PARENTS} => first"
         );
@@ -271,11 +293,14 @@ fn late_parent_that_a_migration_makes_equal_to_a_newer_one_keeps_its_child() {
 }
 
 #[test]
-fn child_merges_with_the_replacement_of_a_parent_that_has_no_primary_key() {
+fn child_conflicts_with_the_replacement_of_a_parent_that_has_no_primary_key() {
     let schema = "CREATE TABLE labels (name TEXT UNIQUE);
         CREATE TABLE issues (id INTEGER PRIMARY KEY, label TEXT REFERENCES labels (name))";
     let script = "a push REPLACE INTO labels VALUES ('bug')
-         b push INSERT INTO issues VALUES (1, 'bug')
+         b commit INSERT INTO issues VALUES (1, 'bug')
+         b stop => foreign_key: issues 1, labels
+         b resolve UPDATE issues SET label = 'bug'
+         b sync
          remote SELECT label FROM issues => bug";
     run_scenario(schema, "INSERT INTO labels VALUES ('bug')", script);
 }
@@ -332,8 +357,10 @@ fn revert_does_not_give_a_child_to_a_different_row_under_the_key_of_its_parent()
 }
 
 #[test]
-fn child_of_a_reinserted_parent_merges_with_an_equal_reinsert() {
-    for (child, (first, second)) in iproduct!(CHILDREN, [("a", "b"), ("b", "a")]) {
+fn child_of_a_reinserted_parent_stays_if_its_side_wins_against_an_equal_reinsert() {
+    for (child, (first, second, side)) in
+        iproduct!(CHILDREN, [("a", "b", "ours"), ("b", "a", "theirs")])
+    {
         let script = format!(
             "a commit {DELETE}
              a commit {REINSERT}
@@ -341,7 +368,8 @@ fn child_of_a_reinserted_parent_merges_with_an_equal_reinsert() {
              b commit {REINSERT}
              b commit {child}
              {first} sync
-             {second} sync
+             {second} stop => existence: issues 1
+             {second} choose {side}
              {PARENTS} => other"
         );
         run_scenario(SCHEMA, ROWS, &script);
@@ -363,16 +391,13 @@ fn choice_in_a_cell_conflict_does_not_hide_the_reuse_of_a_unique_value() {
              b commit {}; {}
              b sync => conflict
              b resolve ours
-             b resolve ours
              b sync => conflict
              b choose theirs
              {PARENTS} => first",
             rename(1, "g"),
             rename(2, slug)
         );
-        // The second choice undoes the cascade of their rename.
-        let count = usize::from(!pushed.contains(';'));
-        run_scenario(&schema, ROWS, &script.replacen("b resolve ours\n", "", count));
+        run_scenario(&schema, ROWS, &script);
     }
 }
 
@@ -385,10 +410,10 @@ fn child_of_a_row_whose_delete_was_reverted_does_not_pass_to_a_winning_insert() 
              a revert HEAD
              a push {child}
              b commit {REINSERT}
-             b choose ours => conflict
-             b choose theirs
-             {PARENTS} => first"
+             b stop => existence: issues 1"
         );
+        run_scenario(SCHEMA, ROWS, &format!("{script}\nb choose theirs\n{PARENTS} => first"));
+        let script = format!("{script}\nb choose ours\nremote SELECT count(*) FROM comments => 0");
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
@@ -408,17 +433,21 @@ fn child_conflicts_with_a_reinsert_in_a_bulk_write() {
 }
 
 #[test]
-fn both_inserts_of_a_key_are_kept_if_one_row_has_moved() {
+fn insert_of_a_key_loses_with_its_child_although_one_row_has_moved() {
     let (insert, child) = LOSERS[0];
-    for (first, choice) in
-        [("a", "b choose ours => conflict\nb choose theirs"), ("b", "a choose ours")]
+    let moved =
+        "INSERT INTO issues VALUES (8, 'winner', 'x'); INSERT INTO comments VALUES (2, 8, NULL)";
+    for (first, second, standing, discarded) in
+        [("a", "b", "winner", &*format!("{insert}; {child}")), ("b", "a", "loser", moved)]
     {
         let script = format!(
             "a commit {insert}; {child}
              b commit {WINNER}
              b commit UPDATE issues SET id = 8 WHERE id = 7; INSERT INTO comments VALUES (2, 8, NULL)
              {first} sync
-             {choice}
+             {second} choose ours
+             {PARENTS} => {standing}
+             {second} push {discarded}
              {PARENTS} ORDER BY c.id => loser, winner"
         );
         run_scenario_with_migrations(SCHEMA, ROWS, &script);
@@ -482,13 +511,15 @@ fn sql_gives_a_child_to_the_reinserted_row_by_assigning_its_reference() {
 }
 
 #[test]
-fn child_follows_the_key_update_of_a_parent_that_both_sides_inserted() {
+fn child_conflicts_with_the_key_update_of_a_parent_that_both_sides_inserted() {
     for command in ["commit", "push"] {
         let script = format!(
             "a {command} {WINNER}
              b push {WINNER}; INSERT INTO comments VALUES (1, 7, NULL)
              a commit UPDATE issues SET id = 8 WHERE id = 7
              a choose ours
+             a SELECT count(*) FROM comments => 0
+             a push INSERT INTO comments VALUES (1, 8, NULL)
              {PARENTS} => winner"
         );
         run_scenario(&SCHEMA.replace("issues,", "issues ON UPDATE CASCADE,"), ROWS, &script);

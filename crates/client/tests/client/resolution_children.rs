@@ -47,12 +47,13 @@ fn child_returns_when_a_later_choice_restores_its_other_parent() {
 }
 
 #[test]
-fn restored_row_restores_no_other_parent_of_its_children() {
-    for deletes in [DELETES, [DELETES[1], DELETES[0]]] {
+fn restored_row_restores_the_other_parent_of_its_children_only_if_that_was_deleted_later() {
+    let select = "remote SELECT id, (SELECT count(*) FROM links) FROM issues ORDER BY id";
+    let repetition = format!("{select} => 1|1, 2|1\nb push {}\n", DELETES[1]);
+    for (deletes, repetition) in [(DELETES, &*repetition), ([DELETES[1], DELETES[0]], "")] {
         for side in ["ours", "theirs"] {
             let script = format!(
-                "{}
-                 remote SELECT id, (SELECT count(*) FROM links) FROM issues => 1|0",
+                "{}\n{repetition}{select} => 1|0",
                 format_choice(&deletes, "UPDATE issues SET title = 'kept' WHERE id = 1", side)
             );
             run_scenario_with_migrations(SCHEMA, ROWS, &script);
@@ -65,8 +66,8 @@ const OWNED_ROWS: &str = "INSERT INTO users (id) VALUES ('nobody'), ('ada'), ('b
 const DELETE_OWNER: &str = "DELETE FROM users WHERE id = 'ada'";
 const REASSIGN: &str = "UPDATE issues SET owner = 'bob' WHERE id = 1";
 
-/// Checks the issues and the users after `winner` has defeated `loser` through either side.
-fn check_owners(action: &str, loser: &[&str], winner: &str, [issues, users]: [&str; 2]) {
+/// Runs the lines that `format_script` returns for each side, and checks the issues and the users.
+fn check_owners(action: &str, format_script: impl Fn(&str) -> String, [issues, users]: [&str; 2]) {
     let schema = format!(
         "CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT);
          CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT DEFAULT 'nobody' REFERENCES users ON DELETE {action})"
@@ -76,27 +77,56 @@ fn check_owners(action: &str, loser: &[&str], winner: &str, [issues, users]: [&s
             "{}
              remote SELECT * FROM issues ORDER BY id => {issues}
              remote SELECT id FROM users ORDER BY id => {users}",
-            format_choice(loser, winner, side)
+            format_script(side)
         );
         run_scenario_with_migrations(&schema, OWNED_ROWS, &script);
     }
 }
 
+/// Like [`format_choice`], if the choice leaves a child without its parent, which `ours` does not decide.
+fn format_choice_with_orphan(loser: &[&str], winner: &str, side: &str) -> String {
+    let stop = " => conflict\nb conflicts => foreign_key\nb resolve ours\nb sync";
+    format_choice(loser, winner, side) + if side == "ours" { stop } else { "" }
+}
+
 #[test]
 fn rejected_delete_undoes_only_the_defaults_that_it_wrote() {
     let (loser, winner) = (format!("{REASSIGN}; {DELETE_OWNER}"), "UPDATE users SET name = 'kept'");
-    check_owners("SET DEFAULT", &[&loser], winner, ["1|bob, 2|ada", "ada, bob, nobody"]);
+    check_owners(
+        "SET DEFAULT",
+        |side| format_choice(&[&loser], winner, side),
+        ["1|bob, 2|ada", "ada, bob, nobody"],
+    );
 }
 
 #[test]
-fn restored_child_that_has_moved_does_not_restore_its_former_parent() {
-    check_owners("CASCADE", &[DELETE_OWNER], REASSIGN, ["1|bob", "bob, nobody"]);
+fn restored_child_that_has_moved_returns_with_the_parent_whose_delete_removed_it() {
+    let format_script = |side: &str| {
+        format!(
+            "{}
+             remote SELECT * FROM issues ORDER BY id => 1|bob, 2|ada
+             b push {DELETE_OWNER}",
+            format_choice(&[DELETE_OWNER], REASSIGN, side)
+        )
+    };
+    check_owners("CASCADE", format_script, ["1|bob", "bob, nobody"]);
 }
 
 #[test]
-fn rejected_reassignment_does_not_restore_a_parent_that_sets_null() {
-    let winner = "DELETE FROM users WHERE id = 'bob'";
-    check_owners("SET NULL", &[REASSIGN, DELETE_OWNER], winner, ["1|NULL, 2|NULL", "nobody"]);
+fn rejected_reassignment_restores_the_former_parent() {
+    let format_script = |side: &str| {
+        format!(
+            "{}
+             remote SELECT * FROM issues ORDER BY id => 1|ada, 2|ada
+             b push {DELETE_OWNER}",
+            format_choice_with_orphan(
+                &[REASSIGN, DELETE_OWNER],
+                "DELETE FROM users WHERE id = 'bob'",
+                side
+            )
+        )
+    };
+    check_owners("SET NULL", format_script, ["1|NULL, 2|NULL", "nobody"]);
 }
 
 /// An insert of each side, and a later write of one side that refers to its own row.
@@ -119,15 +149,14 @@ fn theirs_retracts_the_references_to_our_retracted_row() {
 }
 
 #[test]
-fn ours_is_refused_if_their_children_would_refer_to_our_row() {
+fn ours_discards_the_references_to_their_discarded_row() {
     for (losing, winning, reference) in COLLISIONS {
         let loser = [&format!("{INSERT} {losing}"), reference];
         let choice = format_choice(&loser, &format!("{INSERT} {winning}"), "ours");
         let script = format!(
-            "{choice} => conflict
-             b resolve theirs
-             b sync
-             remote SELECT title FROM issues WHERE id > 2 => loser"
+            "{choice}
+             remote SELECT title FROM issues WHERE id > 2 => winner
+             {COUNT_CHILDREN} => 0|0|3"
         );
         run_scenario(SCHEMA, ROWS, &script);
     }
@@ -139,7 +168,9 @@ fn children_of_both_sides_stay_with_a_row_that_sql_has_written() {
         "a push {INSERT} (7, 'a', NULL); INSERT INTO comments VALUES (7, 7, NULL)
          b commit {INSERT} (7, 'b', NULL); INSERT INTO comments VALUES (8, 7, NULL)
          b sync => conflict
-         b resolve UPDATE issues SET title = 'both' WHERE id = 7
+         b attempt UPDATE issues SET title = 'both' WHERE id = 7
+         b conflicts => foreign_key
+         b resolve UPDATE comments SET issue_id = 7 WHERE id = 8
          b sync
          {COUNT_CHILDREN} => 2|0|3"
     );
@@ -157,7 +188,7 @@ fn equal_children_of_conflicting_inserts_stay() {
 }
 
 #[test]
-fn restored_insert_returns_with_the_children_that_were_retracted_with_it() {
+fn restored_insert_returns_without_the_children_that_were_retracted_with_it() {
     let script = format!(
         "a branch topic
          a push {INSERT} (7, 'winner', 'x'); INSERT INTO comments VALUES (7, 7, NULL)
@@ -171,35 +202,53 @@ fn restored_insert_returns_with_the_children_that_were_retracted_with_it() {
          a merge topic theirs
          a merge winner theirs
          a sync
+         remote SELECT title, (SELECT count(*) FROM comments WHERE id > 3) FROM issues WHERE id > 2 => winner|0
+         a push INSERT INTO comments VALUES (7, 7, NULL), (8, 1, 7)
          remote SELECT id FROM comments WHERE id > 3 ORDER BY id => 7, 8"
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
 
 #[test]
-fn ours_keeps_an_inserted_child_whose_reference_our_delete_sets_to_null() {
-    let script = "
-        a push INSERT INTO issues (id, title, epic) VALUES (3, 'new', 1), (4, 'new', 2)
-        a push UPDATE issues SET epic = 1 WHERE id = 4
-        b commit DELETE FROM issues WHERE id = 1
-        b choose ours
-        remote SELECT id, epic FROM issues ORDER BY id => 2|NULL, 3|NULL, 4|2";
-    run_scenario_with_migrations(SCHEMA, ROWS, script);
+fn ours_discards_the_references_to_our_deleted_row_and_sql_can_set_them_to_null() {
+    let select = "remote SELECT id, epic FROM issues ORDER BY id";
+    for resolution in [
+        format!("b choose ours\n{select} => 2|NULL, 4|2"),
+        format!(
+            "b sync => conflict
+             b resolve UPDATE issues SET epic = iif(id = 4, 2, NULL) WHERE id > 2
+             b sync
+             {select} => 2|NULL, 3|NULL, 4|2"
+        ),
+    ] {
+        let script = format!(
+            "a push INSERT INTO issues (id, title, epic) VALUES (3, 'new', 1), (4, 'new', 2)
+             a push UPDATE issues SET epic = 1 WHERE id = 4
+             b commit DELETE FROM issues WHERE id = 1
+             {resolution}"
+        );
+        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    }
 }
 
 #[test]
-fn restored_child_outlives_a_second_parent_whose_delete_sets_null() {
+fn restored_child_restores_a_second_parent_whose_delete_sets_null() {
     let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
         CREATE TABLE agents (name TEXT PRIMARY KEY);
         CREATE TABLE comments (issue_id INTEGER PRIMARY KEY REFERENCES issues ON DELETE CASCADE,
           body TEXT, author TEXT REFERENCES agents ON DELETE SET NULL)";
     let rows = "INSERT INTO issues VALUES (1, NULL); INSERT INTO agents VALUES ('ada');
         INSERT INTO comments VALUES (1, NULL, 'ada')";
+    let select = "remote SELECT issue_id, author, (SELECT count(*) FROM agents) FROM comments";
     for winner in ["UPDATE issues SET title = 'kept'", "UPDATE comments SET body = 'kept'"] {
         for side in ["ours", "theirs"] {
             let script = format!(
-                "{}\nremote SELECT issue_id, author, (SELECT count(*) FROM agents) FROM comments => 1|NULL|0",
-                format_choice(&["DELETE FROM issues", "DELETE FROM agents"], winner, side)
+                "{}\n{select} => 1|ada|1\nb push DELETE FROM agents\n{select} => 1|NULL|0",
+                format_choice_with_orphan(
+                    &["DELETE FROM issues", "DELETE FROM agents"],
+                    winner,
+                    side
+                )
             );
             run_scenario_with_migrations(schema, rows, &script);
         }

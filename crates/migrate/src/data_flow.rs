@@ -19,6 +19,17 @@ pub struct DataFlow<'a> {
     pub(crate) omission: Option<&'a Omission>,
 }
 
+/// The input rows of which the rows of one output table may be copies, where the lineage does not tell.
+#[derive(Default)]
+pub struct UntracedSources {
+    /// The input tables, each with its [selecting columns](DataFlow::list_selecting_columns).
+    pub tables: BTreeMap<TableId, Vec<ColumnId>>,
+    /// The columns whose values are the keys of the copies, unless those are computed or ranked.
+    pub key_columns: Option<BTreeSet<(TableId, ColumnId)>>,
+    /// Whether a ranking selects the copied rows, so that an insert can displace one.
+    pub is_ranked: bool,
+}
+
 /// The columns of a table whose primary key may come from the position of an element in a list.
 pub struct PositionalKey {
     /// The indexes of the columns that hold the position, and that the key has or is derived from.
@@ -60,6 +71,7 @@ impl<'a> DataFlow<'a> {
     /// Adds to `tables` those whose output can change if the input rows of `tables` do.
     pub fn add_dependent_tables(self, tables: &mut BTreeSet<TableId>) {
         self.add_tables_of_steps(tables, |_| false);
+        tables.retain(|&table| self.schema.get_table(table).is_some());
     }
 
     /// Like [`Self::add_dependent_tables`], and also adds those that depend on `column` of `table`.
@@ -70,6 +82,14 @@ impl<'a> DataFlow<'a> {
         tables: &mut BTreeSet<TableId>,
     ) {
         self.add_tables_of_steps(tables, |step| is_step_reading_column(step, table, column));
+        tables.retain(|&table| self.schema.get_table(table).is_some());
+    }
+
+    /// Returns `table` and the tables that depend on it, including those that the migration drops.
+    fn list_dependents(self, table: TableId) -> BTreeSet<TableId> {
+        let mut tables = BTreeSet::from([table]);
+        self.add_tables_of_steps(&mut tables, |_| false);
+        tables
     }
 
     /// Adds the tables of the steps that read `tables` or satisfy `is_affected`.
@@ -89,7 +109,6 @@ impl<'a> DataFlow<'a> {
                 tables.insert(step.table.id);
             }
         }
-        tables.retain(|&table| self.schema.get_table(table).is_some());
     }
 
     /// Returns whether an input row can be left without a copy.
@@ -149,8 +168,7 @@ impl<'a> DataFlow<'a> {
     /// Returns whether an `INSERT` copies rows by a ranking that can depend on the input `table`, and
     /// the lineage does not trace those copies.
     pub fn has_ranked_copies(self, table: TableId) -> bool {
-        let mut tables = BTreeSet::from([table]);
-        self.add_dependent_tables(&mut tables);
+        let tables = self.list_dependents(table);
         self.list_writing_steps().filter(|step| step.is_insert()).any(|step| {
             step.list_producers().iter().any(|producer| {
                 producer.is_ranking()
@@ -158,6 +176,49 @@ impl<'a> DataFlow<'a> {
                     && !RowIdentity::new(step, producer).tables.is_empty()
             })
         })
+    }
+
+    /// Describes the untraced copies in the output `table`. An unranked group is identified by its key,
+    /// and is no copy.
+    pub fn find_untraced_sources(self, table: TableId) -> Option<UntracedSources> {
+        let (mut sources, mut read_tables) = (UntracedSources::default(), BTreeSet::new());
+        sources.key_columns = Some(BTreeSet::new());
+        for step in self.list_writing_steps().filter(|step| step.is_insert()) {
+            let targets = self.list_dependents(step.table.id);
+            for producer in step.list_producers().iter().filter(|_| targets.contains(&table)) {
+                let (identity, is_ranked) =
+                    (RowIdentity::new(step, producer), producer.is_ranking());
+                if identity.tables.is_empty() || (identity.is_grouped && !is_ranked) {
+                    continue;
+                }
+                let is_direct = step.table.id == table
+                    && identity
+                        .tables
+                        .iter()
+                        .all(|&it| self.previous_schema.get_table(it).is_some());
+                sources.is_ranked |= is_ranked;
+                sources
+                    .key_columns
+                    .take_if(|_| is_ranked || identity.has_computed_key || !is_direct);
+                sources.key_columns.iter_mut().for_each(|it| it.extend(&identity.key_columns));
+                read_tables.extend(identity.tables);
+                read_tables
+                    .extend(producer.references.iter().map(|it| it.table).filter(|_| is_ranked));
+            }
+        }
+        let selecting = self.list_selecting_columns();
+        for &input in self.previous_schema.tables.keys() {
+            if read_tables.contains(&input)
+                || (sources.key_columns.is_none()
+                    && !self.list_dependents(input).is_disjoint(&read_tables))
+            {
+                sources.tables.insert(
+                    input,
+                    selecting.iter().filter(|it| it.0 == input).map(|it| it.1).collect(),
+                );
+            }
+        }
+        (!sources.tables.is_empty()).then_some(sources)
     }
 
     /// Returns whether an `INSERT` adds rows to `table` that have no source in the lineage.

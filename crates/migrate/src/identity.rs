@@ -13,6 +13,10 @@ pub(crate) struct RowIdentity {
     pub tables: BTreeSet<TableId>,
     /// The columns that the key is computed from.
     pub key_columns: BTreeSet<(TableId, ColumnId)>,
+    /// Whether the key is that of a group.
+    pub is_grouped: bool,
+    /// Whether the key's values are not those of `key_columns`.
+    pub has_computed_key: bool,
     /// The indexes of the non-key cells that come from those rows, and are not aggregates.
     pub own_cells: Vec<usize>,
     /// Those of `own_cells` that no lookup can change.
@@ -72,7 +76,16 @@ impl RowIdentity {
         references.retain(|&index| !(is_traced && producer.references[index].is_source));
         let key_columns = key.columns.iter().map(|it| (get_table(it.0), it.1)).collect();
         let tables = references.into_iter().map(get_table).collect();
-        Self { tables, key_columns, own_cells, copied_cells, is_ambiguous, ranked_cells }
+        Self {
+            tables,
+            key_columns,
+            is_grouped: key.is_grouped,
+            has_computed_key: key.is_computed || producer.content_key.is_some(),
+            own_cells,
+            copied_cells,
+            is_ambiguous,
+            ranked_cells,
+        }
     }
 }
 

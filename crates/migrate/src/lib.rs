@@ -33,7 +33,7 @@ mod step;
 mod undeclared_references;
 mod undo_sections;
 
-pub use data_flow::{DataFlow, PositionalKey};
+pub use data_flow::{DataFlow, PositionalKey, UntracedSources};
 pub use ddl::format_identifier;
 pub use error::{MigrateError, Result, RowFailure};
 pub use execute::SourceSets;

@@ -356,6 +356,81 @@ fn rename_that_gives_the_second_rank_to_another_row_conflicts() {
 }
 
 #[test]
+fn key_that_passed_to_another_row_before_the_upgrade_conflicts() {
+    let (grant, child) = (
+        "UPDATE accounts SET is_admin = 1 WHERE name = 'Ann'",
+        "INSERT INTO grants SELECT login FROM accounts WHERE name = 'Ann'",
+    );
+    let admins =
+        "remote SELECT name FROM accounts WHERE is_admin OR login IN (SELECT login FROM grants)";
+    for query in
+        list_copies().iter().filter(|it| !it.contains("GROUP BY") && !it.contains("UNION SELECT"))
+    {
+        for (earlier, newer, is_conflict) in [
+            (SWAP_LOGINS, grant, true),
+            (SWAP_LOGINS, child, true),
+            (
+                "DELETE FROM users WHERE id = 5; INSERT INTO users VALUES (7, 'ann', 'Cy', 1, 4)",
+                grant,
+                true,
+            ),
+            ("UPDATE users SET name = 'Bo' WHERE id = 6", grant, false),
+        ] {
+            let script = format!(
+                "b push {earlier}
+                a apply {}; CREATE TABLE grants (login TEXT PRIMARY KEY REFERENCES accounts)
+                a commit {newer}
+                c publish
+                a sync{}
+                a pull theirs
+                a sync
+                {admins}{}",
+                create_migration(query),
+                if is_conflict { " => conflict" } else { "" },
+                if is_conflict { "" } else { " => Ann" },
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn unranked_copy_merges_with_earlier_changes_of_other_keys() {
+    let script = format!(
+        "b push DELETE FROM users WHERE id = 6; INSERT INTO users VALUES (7, 'cy', 'Cy', 1, 4)
+        b push UPDATE users SET name = 'Anne', team = 2 WHERE id = 5
+        a apply {}
+        a commit UPDATE accounts SET is_admin = 1 WHERE name = 'Ann'
+        c publish
+        a sync
+        remote SELECT name, note FROM accounts WHERE is_admin => Anne|web",
+        create_migration(
+            "WITH u AS (SELECT * FROM users) SELECT login, name, title FROM u JOIN teams t ON t.id = team"
+        )
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn copy_of_a_late_row_of_its_author_conflicts_if_another_late_row_outranks_it() {
+    let script =
+        "a publish CREATE TABLE leaders (team INTEGER PRIMARY KEY, name TEXT, phone TEXT); \
+            INSERT INTO leaders (team, name) SELECT team, name FROM (SELECT *, row_number() \
+            OVER (PARTITION BY team ORDER BY id) AS n FROM users) WHERE n = 1
+        b commit INSERT INTO users VALUES (8, 'cy', 'Cy', 2, 4)
+        b migrate
+        b commit UPDATE leaders SET phone = 'phone of Cy' WHERE team = 2
+        c commit INSERT INTO users VALUES (7, 'di', 'Di', 2, 4)
+        c migrate
+        c sync
+        b sync => conflict
+        b pull theirs
+        b sync
+        remote SELECT name, phone FROM leaders WHERE team = 2 => Di|NULL";
+    run_scenario(SCHEMA, ROWS, script);
+}
+
+#[test]
 fn ranked_copy_that_passes_to_a_row_with_equal_cells_conflicts() {
     let rows = "INSERT INTO users VALUES (5, 'a', 'Ann', 1, 4), (6, 'b', 'Ann', 1, 4)";
     for (late, outcome) in [

@@ -443,7 +443,7 @@ fn delete_conflicts_with_the_renumbering_of_its_identical_row() {
         b commit INSERT INTO events VALUES ('b', 'ping')
         b migrate
         b commit DELETE FROM events
-        b stop => moved: events, events
+        b stop => moved: events
         b choose ours
         remote {COUNT_EVENTS} => 0"
     );

@@ -437,15 +437,17 @@ fn insert_of_a_key_loses_with_its_child_although_one_row_has_moved() {
     let (insert, child) = LOSERS[0];
     let moved =
         "INSERT INTO issues VALUES (8, 'winner', 'x'); INSERT INTO comments VALUES (2, 8, NULL)";
-    for (first, second, standing, discarded) in
-        [("a", "b", "winner", &*format!("{insert}; {child}")), ("b", "a", "loser", moved)]
-    {
+    let two_choices = " => conflict\na conflicts => foreign_key\na resolve ours\na sync";
+    for (first, second, stop, standing, discarded) in [
+        ("a", "b", "", "winner", &*format!("{insert}; {child}")),
+        ("b", "a", two_choices, "loser", moved),
+    ] {
         let script = format!(
             "a commit {insert}; {child}
              b commit {WINNER}
              b commit UPDATE issues SET id = 8 WHERE id = 7; INSERT INTO comments VALUES (2, 8, NULL)
              {first} sync
-             {second} choose ours
+             {second} choose ours{stop}
              {PARENTS} => {standing}
              {second} push {discarded}
              {PARENTS} ORDER BY c.id => loser, winner"

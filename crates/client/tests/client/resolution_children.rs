@@ -287,18 +287,31 @@ fn directly_deleted_child_outlives_a_rejected_update_beside_many_replacements() 
 
 #[test]
 fn cascade_conflicts_with_the_undoing_of_the_move_that_it_followed() {
+    let setup = [
+        "a push UPDATE comments SET issue_id = 2",
+        "b commit DELETE FROM issues WHERE id = 2",
+        "b pull ours",
+        "b sync",
+        "a commit DELETE FROM issues WHERE id = 2",
+        "a sync => conflict",
+    ];
     for (side, expected) in [("theirs", "3"), ("ours", "0")] {
-        let script = format!(
-            "a push UPDATE comments SET issue_id = 2
-             b commit DELETE FROM issues WHERE id = 2
-             b pull ours
-             b sync
-             a commit DELETE FROM issues WHERE id = 2
-             a sync => conflict
-             a choose {side}
-             remote SELECT count(*) FROM comments => {expected}"
-        );
-        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+        for index in 1..=setup.len() {
+            // If the two deletes have different versions, the restored move conflicts with the older one.
+            let stop = match (side, index) {
+                ("ours", 2..=4) => {
+                    " => conflict\na conflicts => foreign_key\na resolve ours\na sync"
+                }
+                _ => "",
+            };
+            let script = format!(
+                "{}
+                 a choose {side}{stop}
+                 remote SELECT count(*) FROM comments => {expected}",
+                [&setup[..index], &["all migrate"], &setup[index..]].concat().join("\n")
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
     }
 }
 

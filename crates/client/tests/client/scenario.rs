@@ -28,7 +28,10 @@ pub fn run_scenario(schema: &str, rows_sql: &str, script: &str) {
 /// Like [`run_scenario`], and again with all clones migrating before each line in turn.
 pub fn run_scenario_with_migrations(schema: &str, rows_sql: &str, script: &str) {
     let lines = list_lines(script);
-    for index in 1..=lines.len() {
+    // A migration would end the stopped merge that these commands continue.
+    let continues_merge =
+        |line: &&str| matches!(line.split(' ').nth(1), Some("conflicts" | "resolve" | "attempt"));
+    for index in (1..=lines.len()).filter(|&index| !lines.get(index).is_some_and(continues_merge)) {
         run_lines(schema, rows_sql, &[&lines[..index], &["all migrate"], &lines[index..]].concat());
     }
 }

@@ -11,13 +11,14 @@ use itertools::Itertools;
 
 use super::cell::DecodedWrite;
 use super::consequence::is_same_key;
+use super::guard::PossibleSources;
 use super::write_check::WriteCheck;
 use super::writes::WriteReader;
 use crate::base_view::BaseView;
 use crate::effect::{Redirect, RedirectScope};
 use crate::history::get_table;
 use crate::stamp::find_heads;
-use crate::{Conflict, ConflictKind, Result};
+use crate::{Conflict, ConflictKind, Result, WriteTarget};
 
 /// A redirect, and the positions of the entry that made it.
 #[derive(Clone, Copy)]
@@ -44,8 +45,55 @@ impl WriteCheck<'_> {
                     self.check_redirect(PlacedRedirect { redirect, positions }, &mut conflicts)?;
                 }
             }
+            self.check_possible_sources(prefix, &mut conflicts)?;
         }
         Ok(conflicts.into_iter().unique_by(|it| it.rows[0].clone()).collect())
+    }
+
+    /// Checks the incoming writes and references to copies without lineage, where no redirect can.
+    fn check_possible_sources(&self, prefix: u64, conflicts: &mut Vec<Conflict>) -> Result<()> {
+        let (WriteReader { history, branch, .. }, version) =
+            (self.rows.get_writes(), self.rows.version);
+        let mut sources = PossibleSources::new(self, prefix)?;
+        for parent in
+            sources.list_tables()?.into_iter().filter_map(|it| self.head.schema.get_table(it))
+        {
+            let references = self
+                .head
+                .schema
+                .list_references_to(parent.id)
+                .map(|(child, key)| (child, Some(key)));
+            for (table, reference) in references.chain([(parent, None)]) {
+                self.visit_written_keys(table.id, false, |key| {
+                    let copy = match reference {
+                        Some(reference) => self.find_parent(table, &key, reference)?,
+                        None => Some(RowId { table: table.id, key: key.clone() }),
+                    };
+                    let Some(copy) = copy.filter(|_| conflicts.len() < self.max_conflict_count)
+                    else {
+                        return Ok(());
+                    };
+                    if history.get_base_row(branch, version, &copy)?.is_none() {
+                        return Ok(());
+                    }
+                    for write in
+                        self.list_heads(table, &key, reference, self.entry.first_position)?
+                    {
+                        if (reference.is_some() || write.has_base_row())
+                            && let Some(causes) =
+                                sources.find_causes(version, &copy, &write.stamp)?
+                        {
+                            let mut conflict =
+                                self.create_conflict(table, &write, reference, None)?;
+                            conflict.causes.extend(causes);
+                            conflicts.push(conflict);
+                        }
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
     }
 
     fn check_redirect(&self, placed: PlacedRedirect, conflicts: &mut Vec<Conflict>) -> Result<()> {
@@ -64,7 +112,12 @@ impl WriteCheck<'_> {
                     if (reference.is_some() || self.is_affected(table, &write, redirect.scope)?)
                         && self.is_concurrent(placed, &write)?
                     {
-                        conflicts.push(self.create_conflict(table, &write, reference, redirect)?);
+                        conflicts.push(self.create_conflict(
+                            table,
+                            &write,
+                            reference,
+                            Some(redirect),
+                        )?);
                     }
                 }
             }
@@ -194,7 +247,7 @@ impl WriteCheck<'_> {
         table: &TableSchema,
         write: &DecodedWrite,
         reference: Option<&ForeignKey>,
-        redirect: &Redirect,
+        redirect: Option<&Redirect>,
     ) -> Result<Conflict> {
         let key = &write.write.key;
         let (mut rows, mut columns) =
@@ -209,7 +262,7 @@ impl WriteCheck<'_> {
                 columns.join(", ")
             );
             if write.stamp.position < self.entry.first_position {
-                rows.extend(match &redirect.key {
+                rows.extend(match redirect.and_then(|it| it.key.as_ref()) {
                     Some(former) => Some(RowId { table: parent.id, key: former.row.clone() }),
                     None => self.find_parent(table, key, reference)?,
                 });
@@ -223,14 +276,16 @@ impl WriteCheck<'_> {
             table.name
         );
         let (version, kind) = (self.rows.version, ConflictKind::UntracedMove);
-        Ok(Conflict {
-            version,
-            kind,
-            rows,
-            columns,
-            message,
-            consequences: Vec::new(),
-            causes: Vec::new(),
-        })
+        let is_cause = |column: &Option<ColumnId>| {
+            column.zip(reference).is_none_or(|(column, key)| key.columns.contains(&column))
+        };
+        let target = WriteTarget::from_key(version, rows[0].clone());
+        let causes = write
+            .list_target_columns()
+            .into_iter()
+            .filter(is_cause)
+            .map(|it| target.with_column(it))
+            .collect();
+        Ok(Conflict { version, kind, rows, columns, message, consequences: Vec::new(), causes })
     }
 }

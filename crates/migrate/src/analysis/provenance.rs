@@ -16,6 +16,8 @@ pub(crate) struct Provenance {
     pub columns: BTreeSet<(usize, ColumnId)>,
     /// It has passed through `GROUP BY`, `DISTINCT` or `UNION`, and belongs to no single row.
     pub is_grouped: bool,
+    /// It is the result of an expression, and no plain copy of a column.
+    pub is_computed: bool,
     /// It can also depend on whether other rows exist, as `EXISTS` does.
     pub has_unlisted_inputs: bool,
     pub expansion: Expansion,
@@ -36,6 +38,7 @@ impl Provenance {
     pub fn add_inputs(&mut self, other: &Self) {
         self.columns.extend(&other.columns);
         self.is_grouped |= other.is_grouped;
+        self.is_computed |= other.is_computed;
         self.has_unlisted_inputs |= other.has_unlisted_inputs;
         self.expansion = self.expansion.max(other.expansion);
     }
@@ -84,7 +87,11 @@ impl Prover<'_> {
     /// Returns the provenance of `term`, an output of this SELECT.
     pub fn trace_provenance(self, term: &Term) -> Provenance {
         let is_grouped = self.core.grouping.is_some() || self.core.is_distinct;
-        let mut provenance = Provenance { is_grouped, ..Provenance::default() };
+        let mut provenance = Provenance {
+            is_grouped,
+            is_computed: term.get_column().is_none(),
+            ..Provenance::default()
+        };
         for subterm in term.list_subterms() {
             provenance.has_unlisted_inputs |= match subterm.kind {
                 TermKind::Column(column) => self.get_column(column).provenance.columns.is_empty(),

@@ -13,6 +13,7 @@ mod key_check;
 mod moved_inserts;
 mod older_versions;
 mod path;
+mod possible_sources;
 mod references;
 mod retired_sources;
 mod sources;
@@ -22,6 +23,7 @@ mod window;
 
 pub(super) use self::affected_keys::AffectedKeys;
 pub(super) use self::key_check::{DELETE_REASON, RowFindings};
+pub(super) use self::possible_sources::PossibleSources;
 pub(crate) use self::target_history::KeyHistory;
 #[allow(unused_imports)]
 pub(crate) use self::target_history::TargetHistory;

@@ -4,12 +4,14 @@
 //! views mean one row if its paths in both lead to the same insert, or to the same key from before
 //! the writes that are read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anabranch_migrate::Source;
-use anabranch_table::{ColumnId, RowId, SchemaVersion, TableSchema};
+use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableSchema};
 
 use super::retired_sources::RetiredSources;
+use super::target_history::KeyHistory;
 use crate::history::get_table;
 use crate::merge::amended::{AmendedWrite, WriteStatus};
 use crate::merge::cell::DecodedWrite;
@@ -19,6 +21,9 @@ use crate::{Origin, Result, RowDelta, WriteTarget};
 
 /// Accepts the commits that an author had.
 pub(super) type View<'a> = &'a dyn Fn(&Stamp) -> bool;
+
+/// The keys that one row has had at one version. It can return to a key many times.
+type KeyHistories = BTreeMap<Key, Arc<KeyHistory>>;
 
 /// Some cells of one row.
 #[derive(Clone)]
@@ -88,11 +93,30 @@ impl<'a> PathReader<'a> {
         self.rows.version.0 > 1 && self.first_position < self.rows.older_write_end_position
     }
 
+    fn read_key(
+        self,
+        version: SchemaVersion,
+        row: &RowId,
+        histories: &mut KeyHistories,
+    ) -> Result<Arc<KeyHistory>> {
+        if !histories.contains_key(&row.key) {
+            histories.insert(
+                row.key.clone(),
+                self.rows.get_writes().read_key(version, row, self.first_position)?,
+            );
+        }
+        Ok(Arc::clone(&histories[&row.key]))
+    }
+
     /// Follows the row that has the key of `row` in `view` back through its key changes.
     pub fn find_start(self, version: SchemaVersion, row: &RowId, view: View) -> Result<RowStart> {
         let (mut target, mut key_change) = (WriteTarget::from_key(version, row.clone()), None);
+        let (schema, mut histories) =
+            (self.rows.history.get_schema(self.rows.branch, version)?, KeyHistories::new());
         loop {
-            let history = self.rows.get_writes().read_target(&target, self.first_position)?;
+            let history = self
+                .read_key(version, &target.row, &mut histories)?
+                .select_target(get_table(&schema, row.table)?, None);
             let mut writes = history.list_effective(|stamp| match &key_change {
                 Some(key_change) => Stamp::descends_from(key_change, stamp),
                 None => view(stamp),
@@ -216,10 +240,9 @@ impl<'a> PathReader<'a> {
     /// Returns whether `view` had the merged row of `cells`, and no other writes to those cells. This is
     /// the conservative test for an author who recorded neither the row's key nor its origins.
     pub fn is_unchanged(self, mut cells: Cells, view: View) -> Result<bool> {
-        let mut key_change: Option<DecodedWrite> = None;
+        let (mut key_change, mut histories) = (None::<DecodedWrite>, KeyHistories::new());
         loop {
-            let history =
-                self.rows.get_writes().read_key(cells.version, &cells.row, self.first_position)?;
+            let history = self.read_key(cells.version, &cells.row, &mut histories)?;
             let schema = self.rows.history.get_schema(self.rows.branch, cells.version)?;
             let table = get_table(&schema, cells.row.table)?;
             let is_merged =

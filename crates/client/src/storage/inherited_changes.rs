@@ -102,9 +102,9 @@ pub(crate) fn are_inherited_edits_included(
     other: CommitId,
 ) -> Result<bool> {
     let [changeset] = &commit.changesets[..] else { return Ok(false) };
-    if !commit.replaced_commits.iter().any(|it| it.is_uncommitted())
-        || !commit.amendments.is_empty()
-    {
+    // The net writes of a squash can be those of one original, although it also undoes another.
+    let is_uncommitted = matches!(&commit.replaced_commits[..], [it] if it.is_uncommitted());
+    if !is_uncommitted || !commit.amendments.is_empty() {
         return Ok(false);
     }
     for entry in target.read_history(workspace.stores.get_nodes(), target.get_tip().index)? {

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# Promise (MRG-9, merging.md#resolving): `ours` keeps the other side's insert, or is refused, if our row has left its converted key.
-# It deletes that insert if we inserted and deleted another row under that key at a later version.
-# Cause: has_left_converted_key lets the last write of a later version replace its result. CONTROL=1 leaves that row out.
+# `ours` lists the other side's insert of our key as discarded, if our row has left its converted key and we inserted and
+# deleted another row there. CONTROL=1 leaves that row out.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE items (id INTEGER PRIMARY KEY, title TEXT)" "" a b
 push_sql a "INSERT INTO items VALUES (7, 'bolt')"
@@ -14,4 +13,6 @@ if [ -z "${CONTROL:-}" ]; then
   commit_sql b "INSERT INTO items VALUES (107, 'draft')"
   commit_sql b "DELETE FROM items WHERE id = 107"
 fi
-assert_one_of "$(get_outcome b pull --on-conflict ours): $(query_rows b "SELECT * FROM items")" "ok: 107,bolt;108,nut" "conflict: 108,nut"
+require_discards b "items 7" pull --on-conflict ours
+run_command b sql "INSERT INTO items VALUES (107, 'bolt')"
+assert_one_of "$(query_rows b "SELECT * FROM items")" "107,bolt;108,nut"

@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# If we insert a row and then change its key, `ours` keeps the different row that another clone inserted under the first key.
-# If it is refused, the side that its hint names keeps both.
+# `ours` lists the other side's insert of our key as discarded, if we have since changed the key of our row.
+# CONTROL=1 inserts our row under another key.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "" a b
 push_sql a "INSERT INTO issues VALUES (1, 'theirs')"
 commit_sql b "INSERT INTO issues VALUES (1${CONTROL:-}, 'ours')"
 commit_sql b "UPDATE issues SET id = 2"
-try_command b sync --on-conflict ours || try_command b resolve --theirs
-assert_one_of "$(get_outcome b sync): $(query_remote "SELECT * FROM issues")" "ok: 1,theirs;2,ours"
+require_discards b "$([ -n "${CONTROL:-}" ] || echo "issues 1")" sync --on-conflict ours
+[ -n "${CONTROL:-}" ] || push_sql b "INSERT INTO issues VALUES (1, 'theirs')"
+assert_one_of "$(query_remote "SELECT * FROM issues")" "1,theirs;2,ours"

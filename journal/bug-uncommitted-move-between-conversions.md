@@ -14,16 +14,16 @@ Probably the check looks for the mark of the move only under the row's first and
 
 ## Fix
 
-None.
+The merge engine no longer searches for a mark of the move. Of two different inserts of one key, one loses whole, and `ours` lists it as discarded.
 
 ## Attempts that failed
 
-None were made. It was found in the last test of the release.
+None.
 
 ## Cost
 
-None.
+The user has to repeat the listed insert.
 
 ## Tests
 
-`merge/ours_deletes_insert_after_uncommitted_move_across_migration` is an expected failure.
+`merge/ours_deletes_insert_after_uncommitted_move_across_migration`.

@@ -15,7 +15,7 @@ fn list_rekeys() -> [String; 3] {
 }
 
 #[test]
-fn late_delete_conflicts_with_a_reinsert_under_the_new_key_in_both_orders() {
+fn late_delete_leaves_a_reinsert_under_the_new_key_in_both_orders() {
     for rekey in list_rekeys() {
         let start =
             format!("b commit DELETE FROM issues\na push DELETE FROM issues\n{rekey}\nb migrate");
@@ -23,8 +23,6 @@ fn late_delete_conflicts_with_a_reinsert_under_the_new_key_in_both_orders() {
         let late_delete = format!(
             "{start}
             a push {insert}
-            b sync => conflict
-            b resolve theirs
             b sync
             remote SELECT title FROM issues => new"
         );
@@ -32,11 +30,7 @@ fn late_delete_conflicts_with_a_reinsert_under_the_new_key_in_both_orders() {
             "{start}
             a commit {insert}
             b sync
-            a sync => conflict
-            a resolve theirs
             a sync
-            remote SELECT count(*) FROM issues => 0
-            a push {insert}
             remote SELECT title FROM issues => new"
         );
         let other_insert = format!(
@@ -53,7 +47,7 @@ fn late_delete_conflicts_with_a_reinsert_under_the_new_key_in_both_orders() {
 }
 
 #[test]
-fn update_is_no_conflict_once_both_sides_have_deleted_its_row() {
+fn update_needs_a_choice_even_if_both_sides_have_deleted_its_row() {
     for rekey in list_rekeys() {
         let start = format!(
             "b commit DELETE FROM issues
@@ -62,51 +56,68 @@ fn update_is_no_conflict_once_both_sides_have_deleted_its_row() {
             a push DELETE FROM issues
             b migrate"
         );
+        for side in ["ours", "theirs"] {
+            let script = format!(
+                "{start}
+                b stop => existence: issues 1
+                b choose {side}
+                remote SELECT count(*) FROM issues => 0"
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
         let script = format!(
             "{start}
-            b sync
-            remote SELECT count(*) FROM issues => 0
-            a sync
-            a revert HEAD~2 => conflict"
+            a push INSERT INTO issues (id) VALUES (1)
+            b stop => existence: issues 1
+            b choose theirs
+            remote SELECT id, title FROM issues => 1|NULL"
         );
-        run_scenario(SCHEMA, ROWS, &script);
-        let script =
-            format!("{start}\na push INSERT INTO issues (id) VALUES (1)\nb sync => conflict");
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
 
 #[test]
-fn delete_of_a_derived_row_merges_only_with_its_removal() {
-    for (update, outcome) in [
-        (r#"tags = '["bug"]'"#, "b sync\nremote SELECT name FROM labels => bug"),
-        (r#"tags = '["bug","ux"]'"#, "b sync => conflict"),
+fn delete_of_a_derived_row_conflicts_with_a_late_change_of_its_list() {
+    for (update, rows, labels) in [
+        (r#"tags = '["bug"]'"#, "labels 1 ui, issues 1, labels 1 bug", "bug"),
+        (r#"tags = '["bug","ux"]'"#, "labels 1 ui, issues 1, labels 1 bug, labels 1 ux", "bug, ux"),
     ] {
         for separator in ["", &format!("\n{UNRELATED}")] {
             let start =
                 format!("{SPLIT_TAGS}{separator}\nb commit UPDATE issues SET {update}\nb migrate");
             let delete = "DELETE FROM labels WHERE name = 'ui'";
-            run_scenario(SCHEMA, ROWS, &format!("{start}\na push {delete}\n{outcome}"));
-            let outcome = outcome.replace("b sync", "a sync");
-            run_scenario(SCHEMA, ROWS, &format!("{start}\na commit {delete}\nb sync\n{outcome}"));
+            for (deliveries, second, side) in [
+                (format!("a push {delete}"), "b", "ours"),
+                (format!("a commit {delete}\nb sync"), "a", "theirs"),
+            ] {
+                let script = format!(
+                    "{start}
+                    {deliveries}
+                    {second} stop => moved: {rows}
+                    {second} choose {side}
+                    remote SELECT name FROM labels ORDER BY name => {labels}"
+                );
+                run_scenario(SCHEMA, ROWS, &script);
+            }
         }
     }
 }
 
 #[test]
-fn late_write_to_a_dropped_column_does_not_conflict_with_a_delete() {
-    for (assignments, outcome) in [
-        ("tags = '[]'", "b sync\nremote SELECT count(*) FROM issues => 0"),
-        ("tags = '[]', title = 'new'", "b sync => conflict"),
-    ] {
+fn late_write_to_a_dropped_column_conflicts_with_a_delete_at_its_version() {
+    for assignments in ["tags = '[]'", "tags = '[]', title = 'new'"] {
         let writes = [format!("UPDATE issues SET {assignments}"), "DELETE FROM issues".to_owned()];
-        for (late, early) in [(&writes[0], &writes[1]), (&writes[1], &writes[0])] {
+        for (late, early, side) in
+            [(&writes[0], &writes[1], "theirs"), (&writes[1], &writes[0], "ours")]
+        {
             let script = format!(
                 "b commit {late}
                 a push {early}
                 a publish ALTER TABLE issues DROP COLUMN tags
                 b migrate
-                {outcome}"
+                b stop => existence: issues 1
+                b choose {side}
+                remote SELECT count(*) FROM issues => 0"
             );
             run_scenario(SCHEMA, ROWS, &script);
         }
@@ -138,9 +149,11 @@ fn rekeyed_children_follow_a_delete_that_wins_against_a_late_set_null() {
     let select = "SELECT (SELECT count(*) FROM users), issues.id, owner, body \
         FROM issues LEFT JOIN comments ON issue = issues.id ORDER BY body";
     for migration in [UNRELATED, "a publish ALTER TABLE comments REKEY id FROM (body)"] {
-        for (side, expected) in [
-            ("ours", "0|2|NULL|other"),
-            ("theirs", "0|1|NULL|first, 0|2|NULL|other, 0|1|NULL|second"),
+        // The losing SET NULL is discarded with the delete that caused it, which `a` then repeats.
+        let repetition = format!("remote {select} => 1|2|1|other\na push DELETE FROM users");
+        for (side, repetition, expected) in [
+            ("ours", &repetition[..], "0|2|NULL|other"),
+            ("theirs", "a sync", "0|1|NULL|first, 0|2|NULL|other, 0|1|NULL|second"),
         ] {
             let script = format!(
                 "b commit DELETE FROM users
@@ -150,6 +163,7 @@ fn rekeyed_children_follow_a_delete_that_wins_against_a_late_set_null() {
                 b sync
                 a pull {side}
                 a sync
+                {repetition}
                 remote {select} => {expected}"
             );
             run_scenario(schema, rows, &script);

@@ -17,7 +17,7 @@ fn list_migrations() -> [String; 4] {
 }
 
 #[test]
-fn late_delete_conflicts_with_a_reinsert_after_a_delete_at_another_version() {
+fn late_delete_leaves_a_reinsert_after_a_delete_at_another_version() {
     let (unrelated, rekey) = (&list_migrations()[0], &list_migrations()[1]);
     for deletes in [
         format!("b commit DELETE FROM issues\n{unrelated}\na push DELETE FROM issues"),
@@ -31,8 +31,6 @@ fn late_delete_conflicts_with_a_reinsert_after_a_delete_at_another_version() {
             {rekey}
             a push INSERT INTO issues (id, title) VALUES (1, 'new')
             b migrate
-            b sync => conflict
-            b resolve theirs
             b sync
             remote SELECT title FROM issues => new"
         );
@@ -70,36 +68,27 @@ fn update_of_an_undone_reinsert_does_not_pass_to_the_restored_row() {
 }
 
 #[test]
-fn choice_cannot_address_a_row_that_an_earlier_choice_has_separated() {
+fn undone_delete_discards_the_edited_row_that_took_its_content_key() {
     let schema = "CREATE TABLE issues (id UUID, name TEXT, title TEXT, views INTEGER, \
         CONTENT KEY id FROM (name, title))";
     let insert = "INSERT INTO issues (name, title, views) VALUES ('a', 'old', 0)";
-    for (ending, expected) in [
-        ("b resolve ours", "a|old|4"),
-        (
-            "b commit UPDATE issues SET name = 'b'\nb sync => conflict\nb resolve ours",
-            "a|new|0, b|old|4",
-        ),
-    ] {
-        let script = format!(
-            "b commit UPDATE issues SET views = 4
-            a push DELETE FROM issues
-            a publish CREATE UNIQUE INDEX by_name ON issues (name); \
-                CREATE TABLE notes (id UUID PRIMARY KEY); INSERT INTO notes SELECT id FROM issues
-            a push {insert}
-            a push UPDATE issues SET title = 'new'
-            b migrate
-            b sync => conflict
-            b resolve ours
-            b resolve theirs => conflict
-            b resolve DELETE FROM issues WHERE title = 'new' => conflict
-            b conflicts => unique
-            {ending}
-            b sync
-            remote SELECT name, title, views FROM issues ORDER BY name => {expected}"
-        );
-        run_scenario(schema, insert, &script);
-    }
+    let select = "remote SELECT name, title, views FROM issues ORDER BY name";
+    let script = format!(
+        "b commit UPDATE issues SET views = 4
+        a push DELETE FROM issues
+        a publish CREATE UNIQUE INDEX by_name ON issues (name); \
+            CREATE TABLE notes (id UUID PRIMARY KEY); INSERT INTO notes SELECT id FROM issues
+        a push {insert}
+        a push UPDATE issues SET title = 'new'
+        b migrate
+        b stop => existence: issues
+        b resolve ours
+        b sync
+        {select} => a|old|4
+        b push UPDATE issues SET name = 'b'; INSERT INTO issues (name, title, views) VALUES ('a', 'new', 0)
+        {select} => a|new|0, b|old|4"
+    );
+    run_scenario(schema, insert, &script);
 }
 
 #[test]

@@ -172,21 +172,9 @@ fn check_resolution_pairs(sql: [&str; 2]) {
             Some(revision) => clone.merge(revision, policy).map(drop),
             None => sync_with_policy(&clone, policy),
         };
-        let was_private = matches!(
-            topology,
-            Topology::CopiedClone | Topology::LocalBranch { is_created_later: true }
-        );
         let result = match (merge_sides(ConflictPolicy::Stop), choice) {
             (Err(error), Some(side)) if error.get_code() == ErrorCode::Conflict => {
                 merge_sides(ConflictPolicy::Choose(side)).map_err(|error| error.to_string())
-            }
-            // `ours` repeats the write of a private commit, which conflicts with a retraction.
-            (Err(error), None)
-                if error.get_code() == ErrorCode::Conflict
-                    && was_private
-                    && winner == Side::Ours =>
-            {
-                merge_sides(ConflictPolicy::Choose(Side::Ours)).map_err(|error| error.to_string())
             }
             (Ok(()), Some(_)) => Err("no conflict".to_owned()),
             (result, _) => result.map_err(|error| error.to_string()),
@@ -262,7 +250,8 @@ fn resolutions_of_a_deleted_parent_merge() {
     check_resolution_pairs([DELETE, "INSERT INTO labels VALUES (1, 'b', 1)"]);
 }
 
-/// `removal` defeats a pushed update of its row, and then meets a further update by `b`.
+/// `removal` defeats a pushed update of its row, and then meets a further update by `b`. The
+/// first update stays discarded unless the second overwrites it, and `b` can then repeat it.
 fn check_update_after_lost_conflict(removal: &str) {
     let updates = [
         (UPDATE_TITLE, UPDATE_OWNER),
@@ -275,9 +264,6 @@ fn check_update_after_lost_conflict(removal: &str) {
         let remote = Remote::start(&[SCHEMA], ROWS);
         let [a, b, c] = ["a", "b", "c"].map(|name| remote.create_clone(name));
         let reference = remote.create_clone("reference");
-        if first_author == "b" {
-            reference.commit_sql(first_update);
-        }
         reference.commit_sql(second_update);
         commit_lines(&a, removal);
         let author = if first_author == "b" { &b } else { &c };
@@ -292,27 +278,32 @@ fn check_update_after_lost_conflict(removal: &str) {
         if actual.as_ref() != Ok(&expected) {
             failures.push(format!("{case:?}: {actual:?}, not {expected}"));
         }
+        if side == Side::Ours && first_author == "b" {
+            _ = [&b, &reference].map(|clone| clone.commit_sql(first_update));
+            b.sync();
+            assert_eq!(query_rows(&remote.create_clone("later")), query_rows(&reference));
+        }
     }
     assert!(failures.is_empty(), "{removal}\n{}", failures.join("\n"));
 }
 
 #[test]
-fn undone_delete_restores_the_updates_that_lost_to_it() {
+fn undone_delete_keeps_only_the_update_that_defeats_it() {
     check_update_after_lost_conflict(DELETE);
 }
 
 #[test]
-fn undone_reinsert_restores_the_updates_that_lost_to_it() {
+fn undone_reinsert_keeps_only_the_update_that_defeats_it() {
     check_update_after_lost_conflict(REINSERT);
 }
 
 #[test]
-fn undone_key_update_restores_the_updates_that_lost_to_it() {
+fn undone_key_update_keeps_only_the_update_that_defeats_it() {
     check_update_after_lost_conflict(UPDATE_KEY);
 }
 
 #[test]
-fn undone_delete_restores_the_references_that_lost_to_it() {
+fn references_that_lost_to_a_delete_can_be_repeated_once_it_is_undone() {
     let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
         CREATE TABLE comments (id INTEGER PRIMARY KEY, body TEXT,
           issue INTEGER DEFAULT 2 REFERENCES issues ON DELETE CASCADE)";
@@ -320,7 +311,9 @@ fn undone_delete_restores_the_references_that_lost_to_it() {
         INSERT INTO comments VALUES (1, 'old', 1), (2, 'old', 2)";
     let later_writes =
         ["UPDATE issues SET title = 'b' WHERE id = 1", "INSERT INTO comments VALUES (4, 'b', 1)"];
-    for (action, later) in iproduct!(["CASCADE", "SET NULL", "SET DEFAULT"], later_writes) {
+    let select = "remote SELECT * FROM comments WHERE id < 4 ORDER BY id";
+    let actions = [("CASCADE", "old"), ("SET NULL", "b"), ("SET DEFAULT", "b")];
+    for ((action, body), later) in iproduct!(actions, later_writes) {
         let script = format!(
             "a commit {DELETE}
              b commit INSERT INTO comments VALUES (3, 'old', 1); UPDATE comments SET issue = 1
@@ -328,14 +321,16 @@ fn undone_delete_restores_the_references_that_lost_to_it() {
              a choose ours
              b commit {later}
              b choose ours
-             remote SELECT * FROM comments WHERE id < 4 ORDER BY id => 1|b|1, 2|b|1, 3|b|1"
+             {select} => 1|{body}|1, 2|b|2
+             b push INSERT INTO comments VALUES (3, 'b', 1); UPDATE comments SET issue = 1, body = 'b'
+             {select} => 1|b|1, 2|b|1, 3|b|1"
         );
         run_scenario_with_migrations(&schema.replace("CASCADE", action), rows, &script);
     }
 }
 
 #[test]
-fn updates_that_lost_to_a_delete_return_at_any_version() {
+fn updates_that_lost_to_a_delete_stay_discarded_at_any_version() {
     let script = format!(
         "a commit {DELETE}
          b push {UPDATE_TITLE}
@@ -344,6 +339,8 @@ fn updates_that_lost_to_a_delete_return_at_any_version() {
          a choose ours
          b commit {UPDATE_OWNER}
          b choose ours
+         remote SELECT title, owner, budget FROM issues WHERE id = 1 => one|b|100
+         b push {UPDATE_TITLE}; {DECREMENT}
          remote SELECT title, owner, budget FROM issues WHERE id = 1 => b|b|60"
     );
     run_scenario_with_migrations(SCHEMA, ROWS, &script);
@@ -353,11 +350,15 @@ fn updates_that_lost_to_a_delete_return_at_any_version() {
 fn undone_delete_restores_no_reverted_or_dropped_update() {
     for history in [
         format!("b push {UPDATE_TITLE}\na sync\na revert HEAD\na push {DELETE}"),
-        format!("b push {UPDATE_TITLE}\na sync\na commit {DELETE}\na revert HEAD~1\na sync"),
+        format!(
+            "b push {UPDATE_TITLE}\na sync\na commit {DELETE}\na revert HEAD~1 => conflict
+             a revert HEAD\na revert HEAD~2\na push {DELETE}"
+        ),
         format!("a commit {DELETE}\nb push {UPDATE_TITLE}\nc sync\nc revert HEAD\nc sync\na sync"),
         format!(
             "a commit {DELETE}\nb push {UPDATE_TITLE}\nc sync\nc branch update\nc push {DELETE}
-             a sync\nc sync\nc revert update\nc sync"
+             c branch delete\na sync\nc sync\nc revert update => conflict
+             c revert delete => conflict\nc reset --hard delete\nc revert delete\nc revert update\nc sync"
         ),
         format!(
             "a commit {DELETE}\nc push {UPDATE_TITLE}\nc branch update\na pull ours\na sync

@@ -22,7 +22,7 @@ fn commit_all(clone: &TestClone, statements: &[&str], migration_index: usize) {
 }
 
 #[test]
-fn reinsert_merges_with_an_older_resolution_that_follows_the_delete() {
+fn reinsert_stands_against_an_older_resolution_that_follows_the_delete() {
     let schema = "CREATE TABLE t (id TEXT PRIMARY KEY, name TEXT, title TEXT)";
     for (migration, key) in [(MIGRATIONS[1], "'1'"), ("ALTER TABLE t REKEY id FROM (name)", "NULL")]
     {
@@ -35,7 +35,9 @@ fn reinsert_merges_with_an_older_resolution_that_follows_the_delete() {
                  a commit INSERT INTO t VALUES ({key}, 'x', 'new')
                  b migrate
                  b sync => conflict
-                 b resolve UPDATE t SET title = 'a'
+                 b attempt UPDATE t SET title = 'a'
+                 b conflicts => existence
+                 b resolve theirs
                  {first} sync
                  {second} sync
                  remote SELECT name, title FROM t => x|new"
@@ -97,15 +99,18 @@ fn delete_does_not_remove_a_concurrently_reinserted_row_at_any_versions() {
         commit_all(&deleter, &["DELETE FROM stock"], delete_index);
         commit_all(&inserter, &["DELETE FROM stock", INSERT], reinsert_index);
         inserter.sync();
-        assert_fails(deleter.try_sync(), ErrorCode::Conflict);
-        deleter.resolve(Side::Theirs, None, &[]).unwrap();
+        // Two deletes of the older version merge there, and leave the key free at the newer one.
+        if (delete_index, reinsert_index) != (1, 1) {
+            assert_fails(deleter.try_sync(), ErrorCode::Conflict);
+            deleter.resolve(Side::Theirs, None, &[]).unwrap();
+        }
         assert_converged(&remote, &[&deleter, &inserter]);
         assert_eq!(deleter.query("SELECT * FROM stock"), "1|open|5");
     });
 }
 
 #[test]
-fn revert_of_an_increment_of_the_deleted_row_leaves_the_reinserted_one() {
+fn revert_of_an_increment_of_the_deleted_row_is_refused() {
     let remote = Remote::start(&MIGRATIONS, INSERT);
     let clone = remote.create_clone("clone");
     commit_all(
@@ -113,16 +118,17 @@ fn revert_of_an_increment_of_the_deleted_row_leaves_the_reinserted_one() {
         &["UPDATE stock SET quantity = quantity + 1", "DELETE FROM stock", INSERT],
         1,
     );
-    clone.revert("HEAD~2").unwrap();
+    assert_fails(clone.revert("HEAD~2"), ErrorCode::Conflict);
     assert_eq!(clone.query("SELECT * FROM stock"), "1|open|5");
 }
 
 #[test]
-fn revert_of_an_update_of_the_deleted_row_merges_with_the_reinserted_one() {
+fn revert_of_an_update_of_the_deleted_row_does_not_reach_the_reinserted_one() {
     let endings = [
-        "b revert HEAD\n b sync\n a sync\n remote SELECT * FROM t => 1|new",
-        "a push UPDATE t SET title = 'newer'\n b revert HEAD\n b sync\n b SELECT * FROM t => 1|newer",
-        "a revert HEAD~2\n a sync\n remote SELECT * FROM t => 1|new",
+        "b revert HEAD\n b sync\n a stop => existence: t 1\n a choose ours\n remote SELECT * FROM t => 1|new",
+        "a push UPDATE t SET title = 'newer'\n b revert HEAD\n b stop => existence: t 1\n b choose theirs
+         b SELECT * FROM t => 1|newer",
+        "a revert HEAD~2 => conflict\n a sync\n remote SELECT * FROM t => 1|new",
     ];
     map_in_parallel(&endings, |ending| {
         run_scenario_with_migrations(
@@ -157,6 +163,10 @@ fn reinsert_in_the_commit_of_its_delete_is_no_decrement() {
             inserter.commit("reinsert").unwrap();
         }
         reverter.revert(&increment.to_string()).unwrap().unwrap();
+        reverter.sync();
+        assert_fails(inserter.try_sync(), ErrorCode::Conflict);
+        assert_eq!(inserter.list_conflicts().unwrap()[0].kind, ConflictKind::Existence);
+        inserter.resolve(Side::Ours, None, &[]).unwrap();
         assert_converged(&remote, &[&reverter, &inserter]);
         assert_eq!(reverter.query("SELECT quantity FROM stock WHERE id = '1'"), "5");
     }

@@ -92,7 +92,7 @@ impl RowEvaluation<'_> {
         let new =
             &history.writes[history.writes.partition_point(|it| it.stamp.position < position)..];
 
-        let moved = if new.is_empty() { None } else { self.find_move_conflict(&heads)? };
+        let moved = if new.is_empty() { None } else { self.find_move_conflict(&history)? };
         if let Some(conflict) = moved.or(findings.key_conflict) {
             return Ok(RowOutcome { row: self.current.cloned(), conflict: Some(conflict) });
         }
@@ -191,7 +191,7 @@ impl RowEvaluation<'_> {
         }
         let may_be_other_row = match self.is_rebased {
             true => may_delete_older_row(rows, row)?,
-            false => self.find_move_conflict(&find_heads(writes.iter(), |it| &it.stamp))?.is_some(),
+            false => self.find_move_conflict(incoming)?.is_some(),
         };
         let is_admitted =
             !may_be_other_row && self.guard_writes(incoming, ReadExtent::Unseen)?.is_empty();
@@ -286,10 +286,20 @@ impl RowEvaluation<'_> {
         Ok(KeyHistory { writes, amended })
     }
 
-    /// Returns the conflict of `heads` with a late commit that may have given their row another key.
-    fn find_move_conflict(&self, heads: &[&DecodedWrite]) -> Result<Option<Conflict>> {
+    /// Returns the conflict of the newest writes with a late commit that may have given their row
+    /// another key. `history` has no retracted write.
+    fn find_move_conflict(&self, history: &KeyHistory) -> Result<Option<Conflict>> {
         let Self { rows, table, ref row, .. } = *self;
-        let (kind, targets, reason) = match rows.find_move(row, heads)? {
+        let heads = &find_heads(history.writes.iter(), |write| &write.stamp);
+        let mut moved_heads = Vec::new();
+        for &head in heads {
+            if rows.find_move(row, &[head])?.is_some()
+                && !rows.is_accepted_move(row, head, history)?
+            {
+                moved_heads.push(head);
+            }
+        }
+        let (kind, targets, reason) = match rows.find_move(row, &moved_heads)? {
             Some(targets) => (ConflictKind::Moved, targets, MOVED_REASON),
             None if has_untraced_move(rows, row, heads, self.get_base_digest())? => {
                 (ConflictKind::UntracedMove, Vec::new(), UNTRACED_MOVE_REASON)

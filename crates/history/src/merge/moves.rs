@@ -58,7 +58,9 @@ impl RowMerger<'_> {
             }
             targets.extend(found);
         }
-        // A row that collapses several is the same while one of its author's sources remains.
+        // A row that collapses several is the same while one of its author's sources remains. But a
+        // source that has left it would outlive a delete.
+        remains &= !head.is_row_removal();
         let has_other_source = self.has_other_source(head, origins)?;
         let is_moved = has_other_source.unwrap_or(is_moved && !remains);
         if !is_moved || !self.is_migrated_into(head, *version, target, row)? {

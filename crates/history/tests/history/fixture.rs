@@ -6,6 +6,7 @@ use anabranch_history::{
     Branch, Changeset, ClaimGuard, Commit, CommitContent, CommitKind, ConflictKind, History,
     LogTimeline, MergeOutcome, MergeRequest, Merged, Parent, Push, Upgrade, WriteIndex,
 };
+use anabranch_history::{Side, resolve::ResolveOptions};
 use anabranch_migrate::MigrationFile;
 use anabranch_sql::{Engine, ResultSet, SqlError, Transaction, parse_statements};
 use anabranch_store::MemoryStore;
@@ -161,6 +162,27 @@ impl Database {
 
     pub fn merge(&self, commit: Commit) -> Self {
         Self { branch: merge(&self.history, &self.branch, &[commit], &[]).branch, ..self.clone() }
+    }
+
+    /// Merges `commits` as a pull does. It renumbers colliding inserts, and must need no other choice.
+    pub fn merge_and_renumber(&self, commits: &[Commit]) -> Self {
+        let Self { history, branch } = self;
+        let parents =
+            commits.iter().map(Commit::to_parent).chain([Parent::Entry(branch.get_tip())]);
+        let header = &describe_commit(branch, parents.collect(), 0);
+        let options = ResolveOptions {
+            header,
+            incoming_side: Side::Ours,
+            incoming_branch: None,
+            is_unattended: true,
+        };
+        let request = MergeRequest { commits, ..MergeRequest::default() };
+        let resolved =
+            history.resolve_conflicts(branch, &LogTimeline::default(), request, &options, |_| None);
+        match resolved.unwrap().outcome {
+            MergeOutcome::Merged(merged) => Self { branch: merged.branch, ..self.clone() },
+            outcome => panic!("unexpected {outcome:?}"),
+        }
     }
 
     pub fn execute(&self, sql: &str) -> Self {

@@ -1,6 +1,8 @@
 //! Writes of release 0.1.0 merge with each other as they did, so that its histories keep their rows.
 
-use anabranch_history::{Commit, CommitContent, ConflictKind, Push, TableWrites, WriteKind};
+use anabranch_history::{
+    Commit, CommitContent, ConflictKind, Push, PushResult, TableWrites, WriteKind,
+};
 
 use crate::fixture::Database;
 
@@ -49,8 +51,18 @@ fn identical_inserts_are_two_rows_whichever_release_wrote_them() {
             None,
             0,
         );
-        assert_eq!(outcome.branch.get_end_position(), 3);
-        assert_eq!(remote.history.get_head(&outcome.branch).unwrap().count_rows(), 2);
+        let [PushResult::Accepted { .. }, PushResult::Conflicted(conflicts)] = &outcome.results[..]
+        else {
+            panic!("unexpected {:?}", outcome.results);
+        };
+        assert_eq!(
+            Vec::from_iter(conflicts.iter().map(|it| it.kind)),
+            [ConflictKind::KeyCollision]
+        );
+        let pulled =
+            Database { branch: outcome.branch, ..remote }.merge_and_renumber(&pushes[1].commits);
+        assert_eq!(pulled.branch.get_end_position(), 3);
+        assert_eq!(pulled.history.get_head(&pulled.branch).unwrap().count_rows(), 2);
     }
 }
 

@@ -2,8 +2,8 @@
 
 use anabranch_history::ConflictKind::Moved;
 use anabranch_history::{
-    Commit, CommitContent, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Parent,
-    PushResult,
+    Commit, CommitContent, ConflictKind, HistoryError, LogTimeline, MergeOutcome, MergeRequest,
+    Parent, PushResult,
 };
 
 use anabranch_table::SchemaVersion;
@@ -38,21 +38,37 @@ fn removing_one_of_identical_rows_moves_them_all() {
 }
 
 #[test]
-fn claim_is_not_lost_to_the_separating_commit_that_follows_it() {
+fn claim_that_follows_colliding_inserts_succeeds_once_they_are_renumbered() {
     let old = create_database();
     let new = old.migrate("ALTER TABLE t REKEY id ON DUPLICATE KEEP");
     let inserts = [
         old.commit("INSERT INTO t VALUES (2, 2, 0)"),
         new.commit("INSERT INTO t (a, b) VALUES (2, 0)"),
     ];
-    let fused = inserts.iter().fold(new.clone(), |database, commit| database.merge(commit.clone()));
-    let mut push = fused.create_claim("UPDATE t SET b = 0 WHERE a = 2; UPDATE u SET a = 2");
+    let request = MergeRequest { commits: &inserts, skips_guard: true, ..MergeRequest::default() };
+    let Ok(MergeOutcome::Merged(fused)) =
+        new.history.merge(&new.branch, &LogTimeline::default(), request)
+    else {
+        panic!("the inserts have no merged rows");
+    };
+    let sql = "UPDATE t SET b = 0 WHERE a = 2; UPDATE u SET a = 2";
+    let mut push = Database { branch: fused.branch, ..new.clone() }.create_claim(sql);
     let parents = inserts.iter().map(Commit::to_parent).collect();
     let claim = Commit::new(CommitContent { parents, ..CommitContent::clone(&push.commits[0]) });
     push.commits = [&inserts[..], &[claim]].concat();
 
     let (history, index) = (&new.history, new.build_write_index());
     let outcome = history.merge_pushes(&new.branch, &index, &[push], None, 0);
+    let [PushResult::Conflicted(conflicts)] = &outcome.results[..] else {
+        panic!("{:?}", outcome.results)
+    };
+    // The clone takes this kind for a stale claim, so it pulls and runs the claim again.
+    assert_eq!(Vec::from_iter(conflicts.iter().map(|it| it.kind)), [ConflictKind::KeyCollision]);
+    assert_eq!(outcome.branch.get_tip(), new.branch.get_tip());
+
+    let pulled = new.merge_and_renumber(&inserts);
+    let (index, pushes) = (pulled.build_write_index(), [pulled.create_claim(sql)]);
+    let outcome = history.merge_pushes(&pulled.branch, &index, &pushes, None, 0);
     assert!(matches!(outcome.results[..], [PushResult::Accepted { .. }]), "{:?}", outcome.results);
     let expected = new.execute("INSERT INTO t (a, b) VALUES (2, 0), (2, 0); UPDATE u SET a = 2");
     let [actual, expected] = [outcome.branch, expected.branch]
@@ -111,20 +127,23 @@ fn write_to_a_filtered_row_does_not_reach_a_row_with_its_key() {
 }
 
 #[test]
-fn delete_and_reinsert_that_a_lost_log_has_accepted_are_recovered() {
+fn late_delete_leaves_a_reinserted_row_with_or_without_a_log_that_accepted_both() {
     let old = Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT)")
         .execute("INSERT INTO t VALUES (1, 'x')");
     let restored = old.migrate("ALTER TABLE t ADD b TEXT").execute("DELETE FROM t").migrate(REKEY);
     let commits = [restored.commit("INSERT INTO t (a) VALUES ('x')"), old.commit("DELETE FROM t")];
     let lost = crate::fixture::merge(&old.history, &restored.branch, &commits, &[]).entry;
     let header = lost.to_header(SchemaVersion(3), vec![SchemaVersion(2), SchemaVersion(3)]);
-    for (headers, expected) in [(&[][..], false), (&[header], true)] {
+    for headers in [&[][..], &[header]] {
         let commits = &[&commits[..], headers].concat();
         let request =
             MergeRequest { commits, checks_late_commits: true, ..MergeRequest::default() };
         let outcome =
             old.history.merge(&restored.branch, &LogTimeline::default(), request).unwrap();
-        assert_eq!(matches!(outcome, MergeOutcome::Merged(_)), expected);
+        let MergeOutcome::Merged(merged) = outcome else { panic!("unexpected {outcome:?}") };
+        let [actual, expected] = [merged.branch, restored.merge(commits[0].clone()).branch]
+            .map(|it| old.history.get_head(&it).unwrap().get_root_hash().unwrap());
+        assert_eq!(actual, expected);
     }
 }
 

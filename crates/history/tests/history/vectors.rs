@@ -73,8 +73,8 @@ fn commit_and_entry_ids_are_stable() {
     assert_eq!(
         [commit.id().to_string(), entry.compute_reference().id.to_string()],
         [
-            "b3a5da87c8171b36e1f9ec4f851c048907632a5a0a1af618ee53ff45130ebcc9",
-            "fdcf0a59c5f57ee110911997cdfe9a1f39854af7e6ba7017aa7e1d571bff0648"
+            "8c342558ec429e4f263c14cb8e21d8dc5ecc65a72fde2f9da613bb2284faa5f3",
+            "7b8044603f5c184f3419ae6065c9a5d9eab84f19cbca5ede464245f10eb8c3c0"
         ]
     );
 }

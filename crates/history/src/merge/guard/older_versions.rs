@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion};
+use anabranch_table::{Column, ColumnId, MergeRule, RowId, SchemaVersion};
 use itertools::Itertools;
 
 use super::key_check::{KeyCheck, list_removals};
@@ -350,49 +350,53 @@ impl<'a> KeyCheck<'a> {
         let has_digest = |removal: &TargetWrite| {
             removal.write.write.observed_base.as_ref().is_some_and(|base| base.digest == *digest)
         };
-        // The updates of columns that the row has lost, from which a migration may have computed a cell.
-        let mut inputs = Vec::new();
+        // The columns whose writes explain a changed cell, and whether a write to another column may.
+        let (mut written_columns, mut has_unseen_input) = (Vec::new(), false);
         for older in base_path {
             for update in older.list_updates() {
-                let target = older.key.with_column(update.column);
-                // A resolution at the older version may have repeated a value that was removed.
-                let is_repeated = |it: &TargetWrite| {
-                    update.get_stamp().includes(it.get_stamp()) && has_digest(it)
+                let is_unseen = |it: &TargetWrite| {
+                    update.is_effective_for(it.get_stamp()) != update.is_effective()
                 };
-                if removals.iter().any(is_repeated) {
+                let Some(column) = older.find_column(&update) else {
+                    has_unseen_input |= removals.iter().all(is_unseen);
                     continue;
-                }
-                if older.find_column(&update).is_some() {
-                    self.check_removals_of(update, &target, &removals)?;
-                } else if removals
-                    .iter()
-                    .all(|it| update.is_effective_for(it.get_stamp()) != update.is_effective())
-                {
-                    inputs.push(target);
+                };
+                written_columns.extend(removals.iter().any(is_unseen).then_some(column));
+                // The author of a resolving update has had the removal, which therefore stands.
+                let is_later = |it: &TargetWrite| update.get_stamp().includes(it.get_stamp());
+                if !(update.write.write.kind.is_resolution() && removals.iter().any(is_later)) {
+                    self.check_removals_of(
+                        update,
+                        &older.key.with_column(update.column),
+                        &removals,
+                    )?;
                 }
             }
         }
         if removals.is_empty() || removals.iter().any(has_digest) {
             return Ok(());
         }
-        let (derived, other): (Vec<_>, Vec<_>) = (self.table.columns.iter().enumerate())
-            .filter(|&(index, column)| {
-                let seen = |it: &TargetWrite| {
-                    it.write.get_observed_value(ColumnReference { column, index }).cloned()
-                };
-                removals.iter().all(|it| seen(it).is_some_and(|value| value != base_row[index]))
-            })
-            .partition(|(_, column)| {
-                column.merge_rule == Some(MergeRule::Sum)
-                    || self.table.foreign_keys.iter().any(|key| key.columns.contains(&column.id))
-            });
+        let is_unexplained = |&(index, column): &(usize, &Column)| {
+            let at = ColumnReference { column, index };
+            let differs = |it: &TargetWrite| {
+                it.write.get_observed_value(at).is_some_and(|it| *it != base_row[index])
+            };
+            !written_columns.contains(&column.id) && removals.iter().all(differs)
+        };
         // A count or a converted reference follows other rows, whose writes a delete does not lose.
-        let has_unseen_value = !other.is_empty()
-            || !(derived.is_empty()
-                || (inputs.is_empty() && self.has_inserted_source(base_path)?));
-        let mut violating = Vec::from_iter(
-            removals.iter().filter(|_| has_unseen_value).map(|it| (Rule::Delete, *it)),
-        );
+        let is_derived = |(_, column): (usize, &Column)| {
+            column.merge_rule == Some(MergeRule::Sum)
+                || self.table.foreign_keys.iter().any(|key| key.columns.contains(&column.id))
+        };
+        let computed = self.table.columns.iter().enumerate().filter(is_unexplained).collect_vec();
+        let mut violating = Vec::new();
+        if !computed.is_empty()
+            && (has_unseen_input
+                || !computed.into_iter().all(is_derived)
+                || !self.has_inserted_source(base_path)?)
+        {
+            violating.extend(removals.iter().map(|removal| (Rule::Delete, *removal)));
+        }
         // A key change has copied every cell.
         for write in self.key_writes.iter().filter(|it| it.write.is_former_key()) {
             if write.write.has_base_row() && !has_digest(write) && self.is_first_removal(*write)? {
@@ -400,8 +404,10 @@ impl<'a> KeyCheck<'a> {
             }
         }
         for (rule, removal) in violating {
-            let violation = Violation::new(rule, [removal.into()]).with_causes(inputs.clone());
-            self.report(Violation { depends_on_base: true, ..violation })?;
+            self.report(Violation {
+                depends_on_base: true,
+                ..Violation::new(rule, [removal.into()])
+            })?;
         }
         Ok(())
     }

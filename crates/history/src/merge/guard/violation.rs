@@ -3,12 +3,14 @@
 //! The guard reads only the end of a key's history, and earlier releases had weaker rules. So it
 //! reports a violation only if it is new: if no merged state had all of its witnesses as they are now.
 
-use anabranch_table::ColumnId;
+use anabranch_table::{ColumnId, RowId};
 
 use super::key_check::KeyCheck;
-use super::target_history::TargetWrite;
+use super::target_history::{KeyHistory, TargetWrite};
 use crate::base_view::BaseView;
 use crate::merge::amended::{AmendedWrite, WriteStatus};
+use crate::merge::cell::DecodedWrite;
+use crate::merge::row::RowMerger;
 use crate::stamp::Stamp;
 use crate::{Result, WriteTarget};
 
@@ -101,15 +103,20 @@ impl KeyCheck<'_> {
         {
             return Ok(true);
         }
-        // The base row that another log had is unknown, so only writes can show that it was the same.
-        let has_older_witness = !violation.depends_on_base || violation.witnesses.len() > 1;
-        let headers = self.rows.reader.merged_commits.iter().filter(|_| has_older_witness);
         let resolutions = self.resolving_writes.iter().filter(|write| match violation.rule {
             Rule::Cell(column) => write.is_writing(column),
             _ => true,
         });
-        let mut commits = headers.chain(resolutions.map(|write| &write.stamp));
-        Ok(commits.any(|commit| exists_in(&|stamp| commit.includes(stamp))))
+        if resolutions.map(|write| &write.stamp).any(|it| exists_in(&|stamp| it.includes(stamp))) {
+            return Ok(true);
+        }
+        // The base row that another log had is unknown, so only writes can show that it was the same.
+        let has_older_witness = !violation.depends_on_base || violation.witnesses.len() > 1;
+        let mut merged = self.rows.reader.merged_commits.iter();
+        Ok(merged.any(|commit| {
+            exists_in(&|stamp| commit.includes(stamp))
+                && (has_older_witness || self.rows.has_all_older_writes(commit))
+        }) && !self.rows.has_graft(violation.witnesses.iter().map(|it| it.stamp))?)
     }
 
     /// Returns whether this merge has changed the base row.
@@ -120,5 +127,52 @@ impl KeyCheck<'_> {
         }
         let base = BaseView::new(rows.history, rows.reader.branch, version, self.table)?;
         Ok(base.get_row(&self.key.row.key)?.as_ref() != self.base)
+    }
+}
+
+impl RowMerger<'_> {
+    /// Returns whether the log, or one that is being merged, has accepted `write` although its row had
+    /// moved. `history` has the amendments of its key.
+    pub(in crate::merge) fn is_accepted_move(
+        &self,
+        row: &RowId,
+        write: &DecodedWrite,
+        history: &KeyHistory,
+    ) -> Result<bool> {
+        let (reader, stamp) = (self.reader, &write.stamp);
+        let has_same_writes = |has_seen: &dyn Fn(&Stamp) -> bool| {
+            let has_status = |it: Witness| it.get_status(has_seen) == it.get_status(|_| true);
+            has_seen(stamp) && history.amended.iter().map(Witness::from_amended).all(has_status)
+        };
+        if has_same_writes(&|it| it.position < reader.branch.end_position)
+            && (Self { branch: reader.branch, ..*self }).find_move(row, &[write])?.is_some()
+        {
+            return Ok(true);
+        }
+        let mut merged = reader.merged_commits.iter();
+        Ok(merged.any(|commit| {
+            has_same_writes(&|it| commit.includes(it)) && self.has_all_older_writes(commit)
+        }) && !self.has_graft([stamp])?)
+    }
+
+    /// Returns whether `commit` includes every write to the older versions, and so had the present base.
+    fn has_all_older_writes(&self, commit: &Stamp) -> bool {
+        commit.ancestors.get_prefix() >= self.reader.branch.late_end_position
+            && self.entry.list_stamped_commits().all(|(stamp, other)| {
+                commit.includes(&stamp)
+                    || other.get_oldest_written_version().is_none_or(|it| it >= self.version)
+            })
+    }
+
+    /// Returns whether one of `commits` has a graft. Another log may then descend from it without its writes.
+    fn has_graft<'b>(&self, commits: impl IntoIterator<Item = &'b Stamp>) -> Result<bool> {
+        for commit in commits {
+            let stamps =
+                self.reader.list_commit_and_grafts(&commit.id, commit.ancestors.get_prefix())?;
+            if stamps.iter().any(|stamp| stamp.id != commit.id) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

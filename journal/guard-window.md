@@ -72,6 +72,10 @@ version's delete of that row, and lose the write that it has just made.
 - The exception for sums took a path of one key as proof that the row was a copy. A `GROUP BY` row behind a second
   migration has such a path too (hostile seed 496). Asking the lineage did not help, because it calls a table unchanged
   if a migration only inserts rows without a source. The rule now looks the source up in the older rows.
+- The first witnesses had only the retracted writes of the row's own version. A late increment and a late delete merged
+  with a newer delete. When a choice retracted the late delete, the log seemed to have accepted the increment together with
+  the newer delete, which lost it (hostile seed 2472). The retracted writes to the older keys are now witnesses too.
+- A log entry counted as having merged a commit of which it had only the graft, so two `KEEP` inserts became one row.
 - A late change of a backfilled count was added to a row that had been deleted and inserted again. The old rules gave −1.
 - The rules are not invariant under an unrelated migration. 104 of 1,000 histories of
   [that test](../crates/history/tests/history/unrelated_migration.rs) differed. In all of them both sides had inserted or

@@ -219,6 +219,15 @@ fn discarding_one_of_two_removals_exposes_the_update_that_only_it_had() {
 }
 
 #[test]
+fn discarding_a_late_delete_exposes_its_update_to_a_newer_delete() {
+    let old = create_database(&[INSERT]);
+    let late = create_author(&old, &[INCREMENT, DELETE], 1).commits;
+    let mut new = old.migrate(MIGRATION).execute(DELETE);
+    new.branch = merge(&new.history, &new.branch, &late, &[]).branch;
+    assert_eq!(merge_revert_on_tip(&new, &late[1]), Err(vec![Existence]));
+}
+
+#[test]
 fn reinserts_conflict_if_only_one_author_had_an_earlier_reinsert() {
     let format_reinsert =
         |views| format!("{DELETE}; INSERT INTO t (id, views) VALUES (1, {views})");

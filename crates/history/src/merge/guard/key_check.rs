@@ -1,6 +1,7 @@
 //! The rules on one key and its cells within one version.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anabranch_table::{ColumnId, DuplicateRule, MergeRule, Row, TableSchema};
 use itertools::Itertools;
@@ -39,6 +40,8 @@ pub(in crate::merge) struct KeyCheck<'a> {
     /// The inserts, deletes, reinserts and key changes in effect, in position order.
     pub(super) key_writes: Vec<TargetWrite<'a>>,
     pub(super) retracted_key_writes: Vec<TargetWrite<'a>>,
+    /// The keys from which the base row comes, once the older versions are checked.
+    pub(super) older_histories: Vec<Arc<KeyHistory>>,
     /// Those of `key_writes` that remove a row, without some that a later one supersedes.
     pub(super) removals: Vec<TargetWrite<'a>>,
     /// The writes in effect whose authors have accepted whatever they had under the key.
@@ -66,6 +69,7 @@ impl<'a> KeyCheck<'a> {
             removals: list_removals(&key_writes),
             resolving_writes: resolving_writes.collect(),
             causes: BTreeMap::new(),
+            older_histories: Vec::new(),
             rows,
             table,
             key,

@@ -200,6 +200,7 @@ impl<'a> KeyCheck<'a> {
         let mut base_path = Vec::new();
         if !key_writes.is_empty() {
             reader.trace_base_row(&present, &mut base_path)?;
+            self.older_histories = base_path.iter().map(|older| older.history.clone()).collect();
         }
         for write in key_writes.iter().chain(&updates).copied() {
             let mut path = Vec::new();

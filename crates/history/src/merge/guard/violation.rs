@@ -88,8 +88,10 @@ impl KeyCheck<'_> {
     /// Returns whether `violation` exists in the log, in a log that is being merged, or for a resolving
     /// write that supersedes it.
     pub(super) fn is_accepted(&self, violation: &Violation) -> Result<bool> {
-        // A retracted write to the key may have hidden the violation.
-        let retracted = self.retracted_key_writes.iter().copied().map(Witness::from);
+        // A retracted write to a key of the row may have hidden the violation.
+        let older = self.older_histories.iter().flat_map(|history| history.list_key_writes());
+        let older = Vec::from_iter(older.filter(|write| !write.is_effective()));
+        let retracted = self.retracted_key_writes.iter().chain(&older).copied().map(Witness::from);
         let witnesses = violation.witnesses.iter().copied().chain(retracted);
         let exists_in = |has_seen: &dyn Fn(&Stamp) -> bool| {
             witnesses.clone().all(|witness| {

@@ -27,7 +27,7 @@ A model tester found that. The version's two tests used a reboot to cause the do
 
 ## Cost
 
-One settlement, one more fetch and one more merge. Some commits [still count as shared](bug-open-commits-in-doubt-count-as-shared.md).
+One settlement, one more fetch and one more merge. Some commits [still counted as shared](bug-commits-in-doubt-count-as-shared.md).
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# Some commits in doubt still count as shared
+# Some commits in doubt counted as shared
 
 ## Who found it
 
@@ -17,7 +17,8 @@ If it opposes another clone's resolution, a later `ours` can restore the older v
 
 ## Fix
 
-None yet.
+No commit counts as private any more. Every `ours` discards the losing write, so the result does not depend on what is in doubt.
+The equal write of the other clone builds on a discarded one, and now conflicts in every case.
 
 ## Attempts that failed
 
@@ -29,4 +30,4 @@ None.
 
 ## Tests
 
-`merge/branch_deletion_after_outage_causes_false_conflict` is an expected failure. The other triggers have no test.
+`merge/branch_deletion_after_outage_causes_false_conflict` expects that conflict, and the equal value after a choice.

@@ -22,3 +22,9 @@ A test that has a new name is listed under its former one.
 | `opposite_resolutions::undone_{delete,reinsert,key_update}_restores_the_updates_that_lost_to_it`, `updates_that_lost_to_a_delete_return_at_any_version`, `undone_delete_restores_the_references_that_lost_to_it` | The writes that lost earlier return with their row | They stay discarded, and repeating them gives those rows | Nothing returns implicitly |
 | `opposite_resolutions::undone_delete_restores_no_reverted_or_dropped_update` | Two histories revert an update behind a delete | That is refused, so they revert the delete first. The final rows are the same | Rule 4 |
 | `opposite_resolutions::resolutions_of_*` | Equal resolutions may conflict if one was private | They must merge | Every resolution confirms its winner |
+| `merge/equal_assignment_conflicts_after_ours_retracts`, `merge/branch_deletion_after_outage_causes_false_conflict` | An equal write of a third clone merges (the second was an expected failure) | It stops, and the choice gives the same value | Rule 6: `ours` discards the write that it overwrote |
+| `merge/losing_insert_undoes_earlier_key_update` | The key update stays | It is listed as discarded, and repeated | A choice discards all losing writes to a key |
+| `merge/losing_key_update_takes_that_of_child` | The child keeps its new key | Its key update is listed as discarded, and repeated | An action and its cause are one operation |
+| `merge/undone_swap_restores_deleted_child` | The child stays deleted | Its delete is listed as discarded, and repeated | Rule 4: the delete had the cascade |
+| `merge/restored_parent_lacks_child_that_lost_to_{its,late}_delete`, `merge/restored_parent_lacks_children`, `merge/revert_of_revert_loses_half_of_transfer`, `merge/undone_move_loses_acknowledged_claim` | The writes that lost earlier return with their row | The earlier choice lists them, and they are repeated | Nothing returns implicitly |
+| `merge/revert_lacks_child_whose_cascade_ours_restored` | `ours` finishes | It stops. After `theirs` and a repeated delete, the revert gives the same rows | An unattended `ours` does not overrule another resolution |

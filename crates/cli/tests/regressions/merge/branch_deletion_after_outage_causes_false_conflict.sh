@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# Promise (MRG-17, BRF-11): equal values merge, also after an unanswered push of another clone and its `branch -D`.
-# Both sides have owner = 3, but the sync of c reports a `cell` conflict.
-# Cause: record_pushed_commits stores the commit in doubt as pushed, so `ours` retracts the write that c has overwritten.
+# An unanswered push and a `branch -D` do not change the result of `ours`: a write that has overwritten the discarded one
+# conflicts, and its equal value stands after the choice.
 # CONTROL=1 leaves out the pause.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine
@@ -18,4 +17,6 @@ fi
 run_command b branch -D unused
 run_command b sync --on-conflict ours
 commit_sql c "UPDATE tasks SET owner = 3"
-assert_one_of "$(get_outcome c sync)" ok
+require_stop c "cell tasks 1"
+require_discards c "tasks 1 owner;tasks 1 owner" sync --on-conflict theirs
+assert_one_of "$(query_remote "SELECT owner FROM tasks")" 3

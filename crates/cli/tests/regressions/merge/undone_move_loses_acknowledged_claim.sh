@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A resolution that undoes a move restores the acknowledged updates that lost to it, also those that its clone had not pulled.
+# A move that wins lists the acknowledged updates that lose to it. They stay discarded when the move is undone, and can be repeated.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, owner TEXT, views INTEGER NOT NULL DEFAULT 0 MERGE SUM)" \
   "INSERT INTO issues VALUES ('1', 'old', NULL, 0)" a late
@@ -8,7 +8,9 @@ publish_migration a "ALTER TABLE issues REKEY id FROM (title)"
 push_sql a "UPDATE issues SET title = 'new'"
 run_command . clone "$cluster_url/a" claimant
 [ "$(try_claim claimant "UPDATE issues SET owner = 'ada' WHERE owner IS NULL")" = ok ] || fail_setup "the claim was not acknowledged"
-[ -z "${CONTROL:-}" ] || run_command a sync
 commit_sql a "UPDATE issues SET views = views + 4"
-[ "$(deliver_commits late --on-conflict ours)" = ok ] || fail_setup "the move was not delivered"
-assert_one_of "$(get_outcome a sync --on-conflict ours): $(query_remote "SELECT title, owner, views FROM issues")" "ok: new,ada,4" "conflict: late,,0"
+run_command late migrate
+require_discards late "issues owner;issues title" sync --on-conflict ours
+require_discards a "issues 1 title" sync --on-conflict ours
+push_sql a "UPDATE issues SET title = 'new', owner = 'ada'"
+assert_one_of "$(query_remote "SELECT title, owner, views FROM issues")" new,ada,4

@@ -81,7 +81,6 @@ pub struct History {
     pub(crate) max_check_cost: Option<u64>,
     pub(crate) allows_repetitions: bool,
     evaluation_limits: Option<EvaluationLimits>,
-    uses_guard: bool,
 }
 
 impl History {
@@ -96,21 +95,7 @@ impl History {
             max_check_cost: None,
             allows_repetitions: false,
             evaluation_limits: None,
-            uses_guard: std::env::var_os("ANABRANCH_MERGE_GUARD").is_none_or(|value| value != "0"),
         }
-    }
-
-    /// Returns a history that merges with the guard, and resolves with restores. It is off by default
-    /// until that engine is complete, unless `ANABRANCH_MERGE_GUARD` is 1 (`journal/merge-guard.md`).
-    #[doc(hidden)]
-    pub fn with_guard(self, uses_guard: bool) -> Self {
-        Self { uses_guard, ..self }
-    }
-
-    /// Returns the setting of [`Self::with_guard`].
-    #[doc(hidden)]
-    pub fn uses_guard(&self) -> bool {
-        self.uses_guard
     }
 
     /// Returns a history whose merges fail with `ExpensiveCheck` above `max_check_cost`.

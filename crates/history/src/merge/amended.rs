@@ -78,7 +78,6 @@ impl AmendedWrite {
     }
 
     /// Returns the amending commits with their decisions, in position order.
-    #[allow(dead_code, reason = "resolutions will use it")]
     pub fn get_amendments(&self) -> &[(Stamp, AmendmentKind)] {
         &self.amendments
     }

@@ -45,7 +45,6 @@ pub(crate) use self::cell::DecodedWrite;
 use self::consequence::{ConsequenceCheck, RedirectFinder, RedirectedRows, limit_redirects};
 pub(crate) use self::counter::add_difference;
 use self::guard::AffectedKeys;
-#[allow(unused_imports)]
 pub(crate) use self::guard::{KeyHistory, TargetHistory};
 use self::head::HeadMerger;
 pub use self::pool::run_both;

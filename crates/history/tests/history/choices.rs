@@ -12,7 +12,7 @@ use crate::cost::CountingTimeline;
 use crate::fixture::{Database, create_history, describe_commit, merge};
 
 fn create_database(schema: &str, rows: &str) -> Database {
-    let empty = Database { history: create_history().with_guard(true), branch: Branch::default() };
+    let empty = Database { history: create_history(), branch: Branch::default() };
     empty.migrate(schema).execute(rows)
 }
 

@@ -90,10 +90,6 @@ impl Database {
         Self { history: self.history.with_nodes(&nodes), branch: nodes.get_object(&hash).unwrap() }
     }
 
-    pub fn with_guard(self) -> Self {
-        Self { history: self.history.with_guard(true), ..self }
-    }
-
     pub fn with_bulk_writes(&self) -> Self {
         Self { history: self.history.clone().with_bulk_row_count(0), ..self.clone() }
     }

@@ -56,7 +56,7 @@ impl Author {
 }
 
 fn create_database(statements: &[&str]) -> Database {
-    statements.iter().fold(Database::new(SCHEMA).with_guard(), |it, sql| it.execute(sql))
+    statements.iter().fold(Database::new(SCHEMA), |it, sql| it.execute(sql))
 }
 
 fn create_author(start: &Database, statements: &[&str], nonce: u64) -> Author {
@@ -289,7 +289,7 @@ fn inserts_of_one_content_key_collide_under_keep_or_after_an_edit() {
     ] {
         let schema =
             format!("CREATE TABLE t (id UUID, title TEXT, CONTENT KEY id ON DUPLICATE {rule})");
-        let start = Database::new(&schema).with_guard();
+        let start = Database::new(&schema);
         let outcome = merge_authors(
             &start,
             &create_author(&start, left, 1),

@@ -22,7 +22,6 @@ const ORDINARY_STATEMENTS: [&str; 6] = [RETITLE, INCREMENT, INSERT, COMMENT, DEL
 /// Returns a tracker whose rows are in the base of its second version.
 fn create_tracker() -> Database {
     Database::new(SCHEMA)
-        .with_guard()
         .execute(
             "INSERT INTO issues (id) VALUES (1), (2), (3); INSERT INTO comments VALUES (1, '', 2)",
         )

@@ -209,7 +209,7 @@ fn draw_action(random: &mut StdRng) -> Action {
 #[test]
 fn unrelated_migration_changes_no_conflict_and_no_row() {
     let seed_count = std::env::var("ANABRANCH_SEED_COUNT").map_or(1000, |it| it.parse().unwrap());
-    let (start, mut failures) = (&Database::new(SCHEMA).with_guard().execute(INSERT), Vec::new());
+    let (start, mut failures) = (&Database::new(SCHEMA).execute(INSERT), Vec::new());
     for seed in 0..seed_count {
         let random = &mut StdRng::seed_from_u64(seed);
         let migration = MIGRATIONS.choose(random).unwrap();

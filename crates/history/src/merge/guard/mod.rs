@@ -5,8 +5,6 @@
 //! therefore has one status in all of their views and in the result, unless a later amendment names it,
 //! and the guard does not read it.
 
-#![allow(dead_code, reason = "the rules that use these lookups are not complete")]
-
 mod affected_keys;
 mod equal_parents;
 mod key_check;
@@ -25,7 +23,6 @@ pub(super) use self::affected_keys::AffectedKeys;
 pub(super) use self::key_check::{DELETE_REASON, RowFindings};
 pub(super) use self::possible_sources::PossibleSources;
 pub(crate) use self::target_history::KeyHistory;
-#[allow(unused_imports)]
 pub(crate) use self::target_history::TargetHistory;
 pub(super) use self::window::{ReadExtent, find_least_prefix};
 use super::write_check::WriteCheck;

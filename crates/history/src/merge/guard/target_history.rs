@@ -177,6 +177,7 @@ impl KeyHistory {
         self.amended.iter().filter(move |it| it.get_target_column() == column)
     }
 
+    /// Returns the commits that write or amend a target, and that no other such commit descends from.
     fn list_head_commits(&self, column: Option<ColumnId>) -> Vec<&Stamp> {
         let writing = self.writes.iter().filter(|it| it.has_target(column)).map(|it| &it.stamp);
         let amending = self.list_amended(column).flat_map(AmendedWrite::list_commits);
@@ -242,13 +243,8 @@ impl TargetHistory {
         find_heads(self.list_effective(has_seen).into_iter(), |write| &write.stamp)
     }
 
-    /// Returns the commits that write or amend the target, and that no other such commit descends from.
-    pub fn list_head_commits(&self) -> Vec<&Stamp> {
-        self.key.list_head_commits(self.column)
-    }
-
     /// Returns whether authors disagree on a write. That is so if concurrent amendments differ, or if
-    /// one of [`Self::list_head_commits`] had the write with another status. The increments of a
+    /// a newest commit of the target had the write with another status. The increments of a
     /// `MERGE SUM` cell do not build on each other, so only the former applies to them.
     pub fn is_disputed(&self) -> bool {
         !self.key.list_disputes(self.column, self.is_sum).is_empty()

@@ -118,7 +118,7 @@ pub struct World {
 
 impl World {
     pub fn new(migrations: &[Migration], keeps_duplicates: bool, bulk_row_count: usize) -> Self {
-        let history = create_history().with_bulk_row_count(bulk_row_count).with_guard(true);
+        let history = create_history().with_bulk_row_count(bulk_row_count);
         let mut schemas = vec![Schema::create_initial(keeps_duplicates)];
         let mut texts =
             vec![schemas[0].tables.iter().map(|it| it.format_definition(&schemas[0])).collect()];

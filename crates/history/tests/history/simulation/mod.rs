@@ -67,7 +67,7 @@ impl Simulation {
         let mut random = StdRng::seed_from_u64(seed as u64);
         let bulk_row_count =
             *[0, 1, 2, BULK_ROW_COUNT, BULK_ROW_COUNT, BULK_ROW_COUNT].choose(&mut random).unwrap();
-        let history = create_history().with_bulk_row_count(bulk_row_count).with_guard(true);
+        let history = create_history().with_bulk_row_count(bulk_row_count);
         let (oracle, texts) = chain::generate_chain(&mut random);
         trace!("bulk_row_count = {bulk_row_count}\n{}", texts.join("-- next version\n"));
         let (mut upgrades, mut empty_branch) = (Vec::new(), Branch::default());

@@ -48,3 +48,5 @@ win, repeats the write, and then reaches the original's final rows.
 | `merge/uncommitted_reinsert_conflicts_with_child` | It merged | As in `corrected_conflicts` above | A different reinsert is another row |
 | `migration/abort_keeps_provisional_parent_with_zero_counter`, `abort_skips_fitting_reinsert_of_other_parent` | The pull resolved an obsolete conflict with a provisional row | It stops, and `theirs` lists the delete and the reinsert. The final rows are the same, but no provisional row arises | Obsolete conflicts need a choice |
 | `migration/sql_deletes_both_rows_that_a_choice_separated` | `ours` separated two rows, and `--sql` deleted one | `ours` lists that row as discarded, with the same final rows | A used row does not move |
+| `compatibility::resolutions_of_release_0_1_0_are_completed_and_delivered` and `released_history::pending_key_updates_…` in `crates/cli/tests/cli` | The archived stopped merge kept its earlier choice | The report says that it was discarded, and the test repeats it | Stopped merges of earlier releases are repeated |
+| The transcripts `sync` and `sql_sync` | A count of conflicts | Also a line for each discarded and kept write | Every resolution lists its writes |

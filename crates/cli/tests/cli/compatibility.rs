@@ -212,7 +212,10 @@ fn resolutions_of_release_0_1_0_are_completed_and_delivered() {
     sandbox.set_variable("ARCHIVE", archive);
     sandbox.run_shell("tar -xzf \"$ARCHIVE\"").expect_success();
     let clone = sandbox.get_clone("resolving");
-    assert_eq!(clone.run_json(&["resolve", "--theirs"])["resolved_conflict_count"], 1);
+    let report = clone.run_json(&["resolve", "--theirs"]);
+    assert_eq!(report["resolved_conflict_count"], 1);
+    assert_eq!(report["discarded_earlier_choices"], true);
+    assert_eq!(clone.run_json(&["resolve", "--ours", "t", "2"])["conflict_count"], 0);
     clone.run_json(&["remote", "add", "origin", sandbox.get_database_url()]);
     clone.run_json(&["push"]);
     let rows = query_csv(&sandbox.create_clone("fresh"), "SELECT * FROM t");

@@ -45,7 +45,10 @@ fn pending_key_updates_reverts_and_resolutions_are_delivered_through_a_staged_up
     assert_eq!(query_csv(&admin, ISSUES_QUERY), ACKNOWLEDGED_ISSUES);
     let clones = ["pending", "stopped"].map(|name| fixture.verify_clone(name));
     let [pending, stopped] = &clones;
-    assert_eq!(stopped.run_json(&["resolve", "--theirs"])["resolved_conflict_count"], 1);
+    let report = stopped.run_json(&["resolve", "--theirs"]);
+    assert_eq!(report["resolved_conflict_count"], 1);
+    assert_eq!(report["discarded_earlier_choices"], true);
+    assert_eq!(stopped.run_json(&["resolve", "--ours", "issues", "10"])["conflict_count"], 0);
 
     admin.run_json(&["migrate", "--from", "migrations"]);
     admin.run_json(&["push", "--upgrade"]);

@@ -34,7 +34,7 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 - [The revert of an edit is lost after a concurrent separation](bug-revert-after-separation.md)
 - [A row that `resolve --sql` inserts against a delete lacks its children](bug-sql-insert-of-deleted-row-drops-children.md)
 - [`theirs` restores the deleted child of our retracted insert](bug-theirs-restores-deleted-child.md)
-- [Two reverted deletes leave a child deleted after a retirement](bug-open-two-reverts-lose-child-after-retirement.md)
+- [Two reverted deletes leave a child deleted after a retirement](bug-two-reverts-lose-child-after-retirement.md)
 - [`ours` deletes an insert after an uncommitted move between two key conversions](bug-uncommitted-move-between-conversions.md)
 - [An unpushed key update of an earlier release redirects a write](bug-open-unpushed-key-update-of-earlier-release.md)
 - [A leader that its followers cannot connect to blocks bulk pushes](bug-unreachable-leader-blocks-bulk-push.md)

@@ -25,7 +25,7 @@ None.
 ## Cost
 
 Such an abort replays nothing, as whenever older commits conflict with pulled ones. The branch `aborted-migration-N` keeps the work.
-That includes commits which fit, as a model tester showed (`abort_skips_fitting_reinsert_of_other_parent`, an expected failure). No fix was
+That includes commits which fit, as a model tester showed (`abort_skips_fitting_reinsert_of_other_parent`, an expected failure until obsolete conflicts needed a choice). No fix was
 built, because they follow a pull that no longer merges. The change stays, since the abort names each commit that it leaves out.
 
 ## Tests

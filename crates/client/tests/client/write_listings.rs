@@ -53,6 +53,28 @@ fn policy_lists_the_losing_operation_and_the_winning_writes() {
 }
 
 #[test]
+fn sql_functions_list_the_writes() {
+    for function in ["sync('theirs')", "merge('origin/main', 'theirs')", "resolve('theirs')"] {
+        let (_remote, clone) = start_conflict();
+        let commit = clone.commit("Retitle").unwrap().unwrap();
+        assert_fails(clone.try_sync(), ErrorCode::Conflict);
+        let report = clone.query(&format!("SELECT anabranch_{function}"));
+        let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+        let expected = [1, 2].map(|id| {
+            serde_json::json!({
+                "commit": commit.to_string(),
+                "schema_version": 1,
+                "table": "issues",
+                "key": { "id": id },
+                "column": "title",
+            })
+        });
+        assert_eq!(report["discarded_writes"], serde_json::json!(expected), "{function}");
+        assert_eq!(report["kept_writes"].as_array().unwrap().len(), 2, "{function}");
+    }
+}
+
+#[test]
 fn last_resolve_lists_the_writes_of_all_earlier_ones() {
     let (remote, clone) = start_conflict();
     clone.commit("Retitle").unwrap();

@@ -15,7 +15,8 @@ retract it. The tester read this from the code. That rule stays, because the bug
 
 ## Fix
 
-None.
+A resolution [no longer repeats a delete](resolving-in-the-clone.md#retirement). A delete cannot win against a retired edit, so its author
+takes the other side and deletes the row again. That is an ordinary commit, and its revert restores the child with its operation.
 
 ## Attempts that failed
 
@@ -23,8 +24,8 @@ None were made. It was found in the last test of the release.
 
 ## Cost
 
-None.
+`ours` stops at that conflict.
 
 ## Tests
 
-`merge/reverts_of_two_deletes_lose_child_after_retirement` is an expected failure.
+`merge/reverts_of_two_deletes_lose_child_after_retirement`.

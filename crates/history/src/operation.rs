@@ -25,7 +25,7 @@ pub(crate) fn is_automatic_operation(index: u32) -> bool {
     index & AUTOMATIC_OPERATION_FLAG != 0 && index != INEXACT_OPERATION_INDEX
 }
 
-/// Two or more writes or amendments of one commit that can only be discarded together.
+/// Writes or amendments of one commit that can only be discarded together.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Operation {
     /// The written keys and cells, in ascending order.
@@ -37,7 +37,8 @@ pub struct Operation {
 }
 
 impl History {
-    /// Returns the operations of `commit` that have several writes. `branch` supplies the schemas.
+    /// Returns the operations of `commit` that have several writes or are automatic.
+    /// `branch` supplies the schemas.
     pub fn list_operations(
         &self,
         branch: &Branch,
@@ -100,10 +101,10 @@ impl History {
                 false,
             )?);
         }
-        operations.retain_mut(|Operation { targets, .. }| {
+        operations.retain_mut(|Operation { targets, is_automatic, .. }| {
             targets.sort();
             targets.dedup();
-            targets.len() > 1
+            targets.len() > 1 || *is_automatic
         });
         Ok(operations)
     }

@@ -521,3 +521,28 @@ fn copy_with_a_reverted_edit_yields_to_the_concurrent_copy_without_it() {
         run_scenario(schema, "INSERT INTO t (peak) VALUES (1)", &script);
     }
 }
+
+#[test]
+fn reverts_of_the_moved_and_of_the_kept_insert_need_no_choice() {
+    let script = format!(
+        "a push {INSERT}
+         b commit {INSERT}
+         b branch insertion
+         b sync
+         b revert insertion
+         a revert HEAD
+         c push INSERT INTO events (kind) VALUES ('y')
+         b sync
+         a sync
+         remote {COUNT_QUERY} => y|1|1"
+    );
+    let script = [&script, &script.replace("b sync\n         a sync", "a sync\nb sync")];
+    for script in script.iter().flat_map(|it| [it.to_string(), it.replacen("b sync", "b pull", 1)])
+    {
+        run_scenario(
+            &MIGRATIONS[..2].join(";"),
+            "INSERT INTO events (kind) VALUES ('first')",
+            &script,
+        );
+    }
+}

@@ -19,7 +19,7 @@ use super::sides::Sides;
 use super::{ConflictedMerge, Resolution, Side};
 use crate::base_view::BaseView;
 use crate::history::get_table;
-use crate::merge::DecodedWrite;
+use crate::merge::{DecodedWrite, WriteStatus};
 use crate::operation::AUTOMATIC_OPERATION_FLAG;
 use crate::{
     AmendmentKind, Changeset, CommitId, Conflict, ConflictKind, ObservedBase, Result, RowDelta,
@@ -144,7 +144,8 @@ impl Resolution {
             keys.retain(|(key, _)| sides.is_amendable(key.version));
             let mut is_changed = false;
             for (key, _) in keys.iter().filter(|(_, is_collision)| !is_collision).unique() {
-                is_changed |= self.discard_moves(sides, moved_side, key)?
+                is_changed |= self.supersede_moves(sides, key)?
+                    || self.discard_moves(sides, moved_side, key)?
                     || self.discard_moves(sides, moved_side.to_opposite(), key)?;
             }
             let collisions = keys.iter().filter(|it| it.1 && !is_changed).map(|it| it.0);
@@ -164,6 +165,31 @@ impl Resolution {
             }
             Ok(is_changed)
         })
+    }
+
+    /// A move does not build on the other inserts of its key. If the sides disagree about `key` only because
+    /// a move had one of those with another status, repeats that status, and returns true.
+    fn supersede_moves(&mut self, sides: &Sides, key: &WriteTarget) -> Result<bool> {
+        let history = sides.read_target(key)?;
+        if !history.is_disputed() || self.restores.contains_key(key) {
+            return Ok(false);
+        }
+        for write in history.list_amended() {
+            if write.get_status() == WriteStatus::Disputed || write.list_retractions().len() > 1 {
+                return Ok(false);
+            }
+            for side in [Side::Ours, Side::Theirs] {
+                let is_stale = write.is_stale_in_view(|stamp| sides.has_commit(side, stamp));
+                let stamps = sides.list_exclusive(side, &history).into_iter();
+                for stamp in stamps.filter(|stamp| is_stale && stamp.includes(&write.target)) {
+                    if !sides.find_operation(stamp, key)?.is_some_and(|it| it.is_automatic) {
+                        return Ok(false);
+                    }
+                }
+            }
+        }
+        let targets = BTreeMap::from([(key.clone(), Vec::new())]);
+        self.discard_automatically(sides, Side::Ours, targets).map(|()| true)
     }
 
     /// Discards the moves that `loser` has made from or to `key`, and returns whether there are any. It

@@ -546,3 +546,21 @@ fn reverts_of_the_moved_and_of_the_kept_insert_need_no_choice() {
         );
     }
 }
+
+#[test]
+fn late_inserts_that_collide_at_two_versions_all_stay() {
+    let script = format!(
+        "b commit {INSERT}
+         c commit {INSERT}
+         a push {INSERT}
+         all migrate
+         a push {INSERT}
+         b commit {INSERT}
+         c commit {INSERT}
+         b pull
+         c sync
+         b sync
+         remote {COUNT_QUERY} => x|6|1"
+    );
+    run_scenario(&MIGRATIONS[..2].join(";"), "INSERT INTO events (kind) VALUES ('first')", &script);
+}

@@ -86,16 +86,25 @@ impl Moves {
     /// This finds the inserts that have children, or that a newer version has written.
     fn cancel_conflicting(&mut self, conflicts: &[Conflict]) -> bool {
         let copies: HashMap<_, _> = self.list_copies().collect();
-        let others = conflicts.iter().filter(|it| it.kind != ConflictKind::KeyCollision);
-        let causes = others.flat_map(|conflict| &conflict.causes);
+        let (collisions, others): (Vec<_>, Vec<_>) =
+            conflicts.iter().partition(|it| it.kind == ConflictKind::KeyCollision);
+        let causes = others.iter().flat_map(|conflict| &conflict.causes);
         let keys = causes.map(|cause| copies.get(cause).copied().unwrap_or(cause));
         let keys = keys.filter(|key| self.moves.contains_key(key)).unique().cloned().collect_vec();
+        // A later decision at an older version can give a copy's key to a migrated row.
+        let taken = collisions.iter().filter_map(|it| it.causes.first());
+        let taken =
+            taken.filter_map(|key| Some(((*copies.get(key)?).clone(), &key.row.key))).collect_vec();
+        for (former, key) in &taken {
+            let moves = self.moves.entry(former.clone()).or_default();
+            moves.retain(|it| it.copy.as_ref().is_none_or(|copy| copy.key != **key));
+        }
         for key in &keys {
             let moves = self.moves.entry(key.clone()).or_default();
             self.fixed_inserts.extend(moves.pop().map(|it| (key.clone(), it.insert)));
         }
         self.moves.retain(|_, moves| !moves.is_empty());
-        !keys.is_empty()
+        !keys.is_empty() || !taken.is_empty()
     }
 }
 
@@ -126,11 +135,12 @@ impl Resolution {
     ) -> Result<bool> {
         let mut keys = Vec::new();
         for conflict in conflicts {
-            for key in conflict.causes.iter().filter(|cause| cause.column.is_none()) {
+            let is_collision = conflict.kind == ConflictKind::KeyCollision;
+            let causes = conflict.causes.iter().take(if is_collision { 1 } else { usize::MAX });
+            for key in causes.filter(|cause| cause.column.is_none()) {
                 let schema = merge.history.get_schema(merge.merged, key.version)?;
                 if get_table(&schema, key.row.table)?.content_key.is_some() {
-                    let is_collision = conflict.kind == ConflictKind::KeyCollision;
-                    keys.push((key, is_collision && *key == conflict.causes[0]));
+                    keys.push((key, is_collision));
                 }
             }
         }

@@ -292,8 +292,9 @@ impl Reverter<'_> {
                     format!("commit {:.12} has since written its moved row", later.stamp.id);
                 self.conflict.get_or_insert(create_conflict(version, Some(key.row), message));
             }
-            let writes =
-                Changeset::from_rows(version, &BTreeMap::from([(row, copy.write.clone())]));
+            // The revert is a user's write, and no part of the automatic operation that made the copy.
+            let write = RowWrite { metadata: Some(Default::default()), ..copy.write.clone() };
+            let writes = Changeset::from_rows(version, &BTreeMap::from([(row, write)]));
             self.copies.push(Amendment::new(stamp.id, AmendmentKind::Retract, &writes));
         }
         Ok(self.copies.len() > copy_count)

@@ -280,6 +280,22 @@ fn delete_merges_with_a_late_change_of_a_backfilled_count_but_a_key_change_does_
 }
 
 #[test]
+fn delete_of_one_part_of_a_union_depends_only_on_the_column_that_it_copies() {
+    let old = create_database(&[INSERT]);
+    let new = old.migrate(
+        "CREATE TABLE parts (id INTEGER, part INTEGER, value TEXT, PRIMARY KEY (id, part));
+         ALTER TABLE t ADD note TEXT;
+         INSERT INTO parts SELECT id, 0, title FROM t UNION ALL SELECT id, 1, note FROM t",
+    );
+    let late = create_author(&old, &[RETITLE, "UPDATE t SET title = 'a'"], 1);
+    let [title, note] = [0, 1].map(|part| {
+        let delete = format!("DELETE FROM parts WHERE part = {part}");
+        merge_authors(&new, &late, &create_author(&new, &[&delete], 2))
+    });
+    assert_eq!((title, note), (Err(vec![Existence]), Ok("1 a 1 1".into())));
+}
+
+#[test]
 fn inserts_of_one_content_key_collide_under_keep_or_after_an_edit() {
     let insert = "INSERT INTO t (title) VALUES ('a')";
     for (rule, left, is_collision) in [

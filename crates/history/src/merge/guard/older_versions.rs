@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use anabranch_migrate::Source;
 use anabranch_table::{Column, ColumnId, MergeRule, RowId, SchemaVersion};
 use itertools::Itertools;
 
@@ -89,12 +90,22 @@ struct PathReader<'a> {
 
 impl PathReader<'_> {
     /// Returns the key `source` from which the migration to the version of `newer` has made that row.
-    fn read_source(&mut self, newer: &OlderKey, source: RowId) -> Result<OlderKey> {
+    /// `sources` are the present ones of that row.
+    fn read_source(
+        &mut self,
+        newer: &OlderKey,
+        source: RowId,
+        sources: &[Source],
+    ) -> Result<OlderKey> {
         let RowMerger { history, branch, .. } = *self.rows;
         let (version, table) = (newer.key.version, newer.key.row.table);
         let lineage_map = &history.get_record(branch, version)?.lineage_map;
         let continue_column = |&(present, column): &(ColumnId, ColumnId)| {
-            let copied = lineage_map.find_copied_column(table, column, source.table);
+            // The rows of one table can be copies of different columns, as in a union.
+            let mut pairs =
+                sources.iter().filter(|it| it.row == source).flat_map(|it| &it.copied_columns);
+            let copied = (pairs.find(|it| it.0 == column).map(|it| it.1))
+                .or_else(|| lineage_map.find_copied_column(table, column, source.table));
             Some((present, copied.or((source.table == table).then_some(column))?))
         };
         let columns = newer.columns.iter().filter_map(continue_column).collect();
@@ -119,8 +130,9 @@ impl PathReader<'_> {
         path: &mut Vec<OlderKey>,
     ) -> Result<RowChange> {
         let (WriteTarget { version, row, .. }, mut changes) = (&newer.key, Vec::new());
+        let sources = self.rows.get_lineage().list_sources(*version, row)?;
         for source in list_observed_sources(self.rows, write, *version, row)? {
-            let source = self.read_source(newer, source)?;
+            let source = self.read_source(newer, source, &sources)?;
             path.push(source.clone());
             let mut older = self.trace_seen_row(write, &source, path)?;
             // A key can have had a row at an older version that the author's row does not come from.
@@ -143,8 +155,8 @@ impl PathReader<'_> {
             return Ok(());
         }
         let sources = self.rows.get_lineage().list_sources(*version, row)?;
-        for source in sources.into_iter().filter(|source| !source.is_one_of_identical) {
-            let source = self.read_source(newer, source.row)?;
+        for source in sources.iter().filter(|source| !source.is_one_of_identical) {
+            let source = self.read_source(newer, source.row.clone(), &sources)?;
             path.push(source.clone());
             self.trace_base_row(&source, path)?;
         }

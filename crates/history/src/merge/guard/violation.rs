@@ -159,7 +159,14 @@ impl RowMerger<'_> {
 
     /// Returns whether `commit` includes every write to the older versions, and so had the present base.
     fn has_all_older_writes(&self, commit: &Stamp) -> bool {
-        commit.ancestors.get_prefix() >= self.reader.branch.late_end_position
+        let branch = self.reader.branch;
+        // Each commit of a log that only now reaches this version writes to an older one.
+        let end_position = if self.version > branch.get_version() {
+            branch.end_position
+        } else {
+            branch.late_end_position
+        };
+        commit.ancestors.get_prefix() >= end_position
             && self.entry.list_stamped_commits().all(|(stamp, other)| {
                 commit.includes(&stamp)
                     || other.get_oldest_written_version().is_none_or(|it| it >= self.version)

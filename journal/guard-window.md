@@ -78,6 +78,9 @@ version's delete of that row, and lose the write that it has just made.
 - A log entry counted as having merged a commit of which it had only the graft, so two `KEEP` inserts became one row.
 - The path took a copied column from the migration's text, which names two for a union. A delete of one part then merged
   with late writes that had changed its cell and changed it back. The lineage of the row names one.
+- Two attempts to extend that acceptance to moved rows hid real conflicts. One compared with the runs of the
+  branch before the merge, which replay leaves behind (19 of 2,000 generated histories). The other took a log entry's base for
+  the merged one although the branch had not reached that version.
 - A late change of a backfilled count was added to a row that had been deleted and inserted again. The old rules gave −1.
 - The rules are not invariant under an unrelated migration. 104 of 1,000 histories of
   [that test](../crates/history/tests/history/unrelated_migration.rs) differed. In all of them both sides had inserted or

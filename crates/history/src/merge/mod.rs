@@ -198,7 +198,9 @@ impl History {
         let kind =
             if request.is_copied_upgrade { EntryKind::CopiedUpgrade } else { EntryKind::Regular };
         let mut entry = Entry { commits, upgrades, kind, ..Entry::new(branch, request.time) };
-        let mut output = self.refresh_selected_runs(branch, needs_runs(branch, &entry))?;
+        let needs_runs = needs_runs(branch, &entry);
+        let mut output = self.refresh_selected_runs(branch, needs_runs)?;
+        reader.refreshed_branch = needs_runs.then(|| output.clone());
         for file in &entry.upgrades {
             self.extend_chain(&mut output, file)?;
         }

@@ -67,6 +67,8 @@ pub(crate) struct TimelineReader<'a> {
     pub nodes: &'a NodeStore,
     /// The branch before the merge.
     pub branch: &'a Branch,
+    /// If the merge can change a base, `branch` with the runs that replay has left behind propagated.
+    pub refreshed_branch: Option<Branch>,
     pub timeline: &'a dyn Timeline,
     /// See [`History::allow_repetitions`].
     pub allows_repetitions: bool,
@@ -93,6 +95,7 @@ impl<'a> TimelineReader<'a> {
             incoming: Layer::default(),
             merged_commits: Vec::new(),
             skips_guard: false,
+            refreshed_branch: None,
             recovery_grafts: Vec::new(),
             allows_repetitions: history.allows_repetitions,
             budget: MemoryBudget::new(history.max_merge_size),

@@ -147,7 +147,9 @@ impl RowMerger<'_> {
             has_seen(stamp) && history.amended.iter().map(Witness::from_amended).all(has_status)
         };
         if has_same_writes(&|it| it.position < reader.branch.end_position)
-            && (Self { branch: reader.branch, ..*self }).find_move(row, &[write])?.is_some()
+            && (Self { branch: reader.refreshed_branch.as_ref().unwrap_or(self.branch), ..*self })
+                .find_move(row, &[write])?
+                .is_some()
         {
             return Ok(true);
         }

@@ -39,6 +39,13 @@ Two mistakes showed in the existing tests:
 - A statement that corrected a `CHECK` on a `SUM` cell merged with another branch's choice of a side. Both had been right alone, with 0 and 30, and
   the result was 60. The statement now confirms the increments that it corrects.
 
+Two more showed in trials with the program, and each now has a test:
+
+- Statements that incremented 12,000 counters were recorded as a bulk write, which cannot mark its writes as those of a resolution. Two equal
+  resolutions therefore counted twice. Such a table is now listed, and refused if it has more than 4 MiB of changes.
+- Both sides inserted one key with a child, and the statements gave the shown row another key. `ON UPDATE CASCADE` then moved the other side's child
+  too. That is now refused, as for a duplicate `UNIQUE` value.
+
 A `moved` conflict needs a side. So does the conflict of a key that neither side has any more.
 
 ### Retirement

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{
-    Assignment, Branch, Changeset, Conflict, HistoryError, TableWrites, WriteKind,
+    Assignment, Branch, Changeset, Conflict, History, HistoryError, RowDelta, TableWrites,
+    WriteKind,
 };
 use anabranch_sql::{Engine, ResultSet, SqlError, StatementKind, Transaction, parse_statements};
 use anabranch_table::{MergeRule, Row, RowChange, RowId, Snapshot, TableSchema, Value};
@@ -203,6 +204,17 @@ fn record_writes(
     let assignments = assignments.into_values().collect_vec();
     let assigned = history.record_assignments(branch, version, &assignments)?;
     let mut changeset = history.record_changeset(branch, &edited, &result.reads)?;
+    if find_unmarked_table(history, &edited, changeset.as_ref())?.is_some() {
+        let history = history.clone().with_bulk_row_count(usize::MAX);
+        changeset = history.record_changeset(branch, &edited, &result.reads)?;
+    }
+    if let Some(table) = find_unmarked_table(history, &edited, changeset.as_ref())? {
+        let message =
+            format!("the statements change too many counters or content keys of {}", table.name);
+        let hint =
+            "choose a side, and run the statements with `anabranch sql` once the merge is complete";
+        return Err(Error::refuse_with_hint(ErrorCode::Limit, message, hint));
+    }
     changeset.iter_mut().for_each(mark_resolving_writes);
     Ok([assigned].into_iter().chain(changeset).filter(|it| !it.tables.is_empty()).collect())
 }
@@ -242,4 +254,29 @@ fn mark_resolving_writes(changeset: &mut Changeset) {
             plain_writes.for_each(|write| write.kind = WriteKind::Resolution);
         }
     }
+}
+
+/// Returns a table in which a bulk write of `changeset` increments a counter or inserts under a content
+/// key. Those writes need the mark of [`mark_resolving_writes`], which only a list can have.
+fn find_unmarked_table<'a>(
+    history: &History,
+    rows: &'a Snapshot,
+    changeset: Option<&Changeset>,
+) -> Result<Option<&'a TableSchema>> {
+    let tables = changeset.iter().flat_map(|changeset| &changeset.tables);
+    for (id, writes) in tables.filter(|(_, writes)| matches!(writes, TableWrites::Bulk(_))) {
+        let table = rows.schema.require_table(*id)?;
+        let is_counter =
+            |id| table.get_column(id).is_some_and(|it| it.merge_rule == Some(MergeRule::Sum));
+        for delta in writes.list_deltas(history.get_nodes(), table) {
+            match delta?.1 {
+                RowDelta::Update(cells) if cells.iter().any(|it| is_counter(it.column)) => {
+                    return Ok(Some(table));
+                }
+                RowDelta::Insert(_) if table.content_key.is_some() => return Ok(Some(table)),
+                _ => {}
+            }
+        }
+    }
+    Ok(None)
 }

@@ -264,3 +264,42 @@ fn sql_assigns_a_counter_that_a_migration_computes_from_our_older_writes() {
         }
     }
 }
+
+#[test]
+fn equal_resolutions_do_not_both_increment_more_counters_than_a_commit_lists() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INTEGER MERGE SUM)";
+    let rows = "INSERT INTO t WITH RECURSIVE s (i) AS
+        (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 10001) SELECT i, 'old', 0 FROM s";
+    let resolution = "UPDATE t SET name = 'both' WHERE id = 1; UPDATE t SET n = n + 1";
+    let script = format!(
+        "a push UPDATE t SET name = 'a' WHERE id = 1
+         b commit UPDATE t SET name = 'b' WHERE id = 1
+         c commit UPDATE t SET name = 'c' WHERE id = 1
+         b sync => conflict
+         c sync => conflict
+         b resolve {resolution}
+         c resolve {resolution}
+         b sync
+         c sync => conflict
+         c choose theirs
+         remote SELECT min(name), sum(n) FROM t => both|10001"
+    );
+    run_scenario(schema, rows, &script);
+}
+
+#[test]
+fn key_update_of_one_inserted_row_does_not_take_the_child_of_the_other() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT); CREATE TABLE comments
+        (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON UPDATE CASCADE)";
+    let keep_both = "UPDATE issues SET id = 9 WHERE id = 7; INSERT INTO issues VALUES (7, 'b')";
+    let script = format!(
+        "a push INSERT INTO issues VALUES (7, 'a'); INSERT INTO comments VALUES (1, 7)
+         b commit INSERT INTO issues VALUES (7, 'b'); INSERT INTO comments VALUES (2, 7)
+         b stop => cell: issues 7
+         b resolve {keep_both} => refused
+         b resolve {keep_both}; UPDATE comments SET issue = 7 WHERE id = 2
+         b sync
+         remote SELECT c.id, title FROM comments c JOIN issues i ON issue = i.id ORDER BY 1 => 1|a, 2|b"
+    );
+    run_scenario(schema, "INSERT INTO issues VALUES (1, 'old')", &script);
+}

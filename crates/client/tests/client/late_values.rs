@@ -157,3 +157,22 @@ fn conversion_without_a_new_loss_is_delivered() {
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
+
+#[test]
+fn child_follows_the_key_that_a_late_commit_gives_its_parent() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, code INTEGER);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON UPDATE CASCADE)";
+    let rows = "INSERT INTO issues VALUES (1, 1), (2, 2); INSERT INTO comments VALUES (7, 1)";
+    for (migration, outcome) in [
+        ("UPDATE issues SET id = code", "b sync\nremote SELECT issue FROM comments => 3"),
+        // The comment would get another parent.
+        (
+            "UPDATE comments SET issue = (SELECT id FROM issues ORDER BY code, id LIMIT 1)",
+            "b sync => conflict",
+        ),
+    ] {
+        let write = "UPDATE issues SET code = 3 WHERE id = 1";
+        let script = format!("a publish {migration}\nb commit {write}\nb migrate\n{outcome}");
+        run_scenario(schema, rows, &script);
+    }
+}

@@ -2,7 +2,9 @@
 
 use std::ops::ControlFlow;
 
-use anabranch_table::{Column, Key, MergeRule, RowId, SchemaVersion, TableSchema, Value};
+use anabranch_table::{
+    Column, ColumnId, Key, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value,
+};
 
 use super::{ConsequenceCheck, VersionedRow};
 use crate::changeset::read_row;
@@ -103,11 +105,45 @@ impl OverwrittenCells<'_> {
                 && column.merge_rule != Some(MergeRule::Sum)
                 && column.column_type.coerce(value.clone()).is_ok_and(|it| it == old_output[index])
                 && !self.is_unset(input, input_column, value)?
+                && !self.has_same_parent(output, column.id, [&old_output, &new_output])?
             {
                 return Ok(Some(&input_column.name));
             }
         }
         Ok(None)
+    }
+
+    /// Returns whether `column` is part of a reference that leads to the same parent in `rows`, which
+    /// are those of `before` and `after`. Only the key of that parent has then changed.
+    fn has_same_parent(
+        self,
+        table: &TableSchema,
+        column: ColumnId,
+        rows: [&Row; 2],
+    ) -> Result<bool> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let schema = history.get_schema(after, version)?;
+        for foreign_key in table.foreign_keys.iter().filter(|it| it.columns.contains(&column)) {
+            let parent = get_table(&schema, foreign_key.parent_table)?;
+            let find_child_column = |id| {
+                let index = foreign_key.parent_columns.iter().position(|it| it == id)?;
+                Some(foreign_key.columns[index])
+            };
+            let columns: Option<Vec<_>> =
+                parent.primary_key.iter().map(find_child_column).collect();
+            let Some(columns) = columns.filter(|it| it.contains(&column)) else { continue };
+            let list_sources = |branch, cells: &Row| -> Result<Vec<RowId>> {
+                let key = Key::from_values(table.select_cells(&columns, cells));
+                let row = (version, RowId { table: parent.id, key });
+                let sources = self.check.create_tracer(branch).list_sources(&row)?;
+                Ok(sources.into_iter().map(|source| source.row).collect())
+            };
+            let sources = list_sources(before, rows[0])?;
+            if !sources.is_empty() && sources == list_sources(after, rows[1])? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns whether `value` is NULL, or the default of a column that a migration after the late writes

@@ -65,7 +65,7 @@ impl Merging<'_> {
     ) -> Result<()> {
         match conflicts.first() {
             Some(first) if self.add_choice(stop, conflicts, winner, false)? == 0 => {
-                Err(self.refuse_side(first))
+                Err(self.refuse_side(stop, first))
             }
             _ => Ok(()),
         }
@@ -91,7 +91,7 @@ impl Merging<'_> {
             ConflictedMerge { oldest_live_version, ..stop.to_merge(self.update.get_history()) };
         let mut attended = self.drafts[stop.stage].resolution.clone();
         if !attended.choose_side(&merge, &stop.conflicts, winner).unwrap_or(false) {
-            return Err(self.refuse_side(&stop.conflicts[0]));
+            return Err(self.refuse_side(stop, &stop.conflicts[0]));
         }
         let message = format!(
             "the merge has {} further conflict(s), in which that side would discard more than \
@@ -104,8 +104,17 @@ impl Merging<'_> {
         Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint))
     }
 
-    fn refuse_side(&mut self, Conflict { message, .. }: &Conflict) -> Error {
-        self.refuse_choice(format!("the rows of that side do not resolve the conflict: {message}"))
+    fn refuse_side(&mut self, stop: &Stop, Conflict { message, version, .. }: &Conflict) -> Error {
+        let message = format!("the rows of that side do not resolve the conflict: {message}");
+        if *version >= self.get_oldest_live_version(stop) {
+            return self.refuse_choice(message);
+        }
+        self.has_refused_choice = true;
+        let message =
+            format!("{message}; no write of the retired schema version {version} can be discarded");
+        let hint = "choose the other side; if that is refused too, run `anabranch merge --abort` and \
+            then `anabranch sync`";
+        Error::refuse_with_hint(ErrorCode::Conflict, message, hint)
     }
 
     fn refuse_choice(&mut self, message: String) -> Error {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_client::{
     Error, ErrorCode, MigrationFile, MigrationSource, Repository, ResetMode, ResultSet,
-    SchemaVersion, ScriptOptions,
+    SchemaVersion, ScriptOptions, WriteListing,
 };
 use itertools::Itertools;
 
@@ -101,12 +101,15 @@ pub fn write_row(
                 ["a", "b", "c"].into_iter().find(|name| !contents.rows.contains_key(*name));
             let absent = absent.filter(|_| matches!(edit, Edit::InsertIssue));
             row = absent.map_or(format!("i{id}"), str::to_owned);
-            // With another count, it merges as an insert even in the commit that deleted the row.
             let views = if selector.is_multiple_of(3) { 0 } else { 4i64.pow(exponent) };
             let key = format_key(connection, "issues", &row);
             let head = &mut user.clone.connect_sql_at("HEAD").unwrap();
             let head = Contents::read(head, &mut user.record.names_by_key)?;
-            if head.rows.get(&row).is_some_and(|cells| cells["views"] == views) {
+            let is_identical = |cells: &BTreeMap<String, i64>| {
+                cells["views"] == views
+                    && cells.keys().all(|it| it == "views" || has_notes && it == "note")
+            };
+            if head.rows.get(&row).is_some_and(is_identical) {
                 user.record.ledger.record_replacement(
                     id,
                     &row,
@@ -216,10 +219,17 @@ pub fn sync_branch(user: &mut User, state: &mut RemoteState) -> Result<(), Strin
     let branch = user.clone.get_status().unwrap().branch;
     let needs_merge = Cell::new(false);
     user.run_to_completion("sync", &state.list_writes(&branch), |clone, policy| {
-        let Err(error) = clone.sync(None, policy) else { return Ok(()) };
+        let error = match clone.sync(None, policy) {
+            Ok(report) => return Ok(report.writes),
+            Err(error) => error,
+        };
         let hint = error.get_hint().unwrap_or_default();
         needs_merge.set(hint.contains(&format!("`anabranch merge {branch}`")));
-        if needs_merge.get() { Ok(()) } else { Err(error) }
+        match error {
+            Error::AfterResolution { .. } => Err(error),
+            _ if needs_merge.get() => Ok(WriteListing::default()),
+            _ => Err(error),
+        }
     })?;
     // The hint says to deliver the branch through `main`, which must then succeed.
     if needs_merge.get() {
@@ -260,7 +270,6 @@ pub fn revert_commit(user: &mut User, selector: usize) -> Result<(), String> {
     accept_refusal(user, "revert", result, &before.receipts)?;
     for id in before.receipts.difference(&user.read_contents()?.receipts) {
         user.record.ledger.withdrawn.insert(*id);
-        user.record.decided.insert(*id);
         user.record.reverted.insert(*id);
     }
     Ok(())
@@ -298,7 +307,9 @@ pub fn start_experiment(user: &mut User) -> Result<(), String> {
 
 pub fn abort_experiment(user: &mut User) -> Result<(), String> {
     if user.is_experimenting() {
-        user.run_to_completion("abort", &BTreeSet::new(), |clone, _| clone.abort_migration())?;
+        user.run_to_completion("abort", &BTreeSet::new(), |clone, _| {
+            clone.abort_migration().map(|_| WriteListing::default())
+        })?;
     }
     Ok(())
 }
@@ -319,7 +330,7 @@ pub fn merge_remote_branch(
 ) -> Result<(), String> {
     user.clone.commit(&format!("commit {:03}", user.record.action_number)).unwrap();
     user.run_to_completion("merge of a remote branch", their_writes, |clone, policy| {
-        clone.merge(&format!("origin/{name}"), policy)
+        clone.merge(&format!("origin/{name}"), policy).map(|it| it.writes)
     })
 }
 
@@ -330,12 +341,14 @@ pub fn merge_into_main(
 ) -> Result<(), String> {
     commit_at_published_version(user)?;
     let their_writes = user.read_contents()?.receipts;
-    user.run_to_completion("switch", &their_writes, |clone, _| clone.switch_branch(MAIN))?;
+    user.run_to_completion("switch", &their_writes, |clone, _| {
+        clone.switch_branch(MAIN).map(|()| WriteListing::default())
+    })?;
     sync_branch(user, state)?;
     user.run_to_completion("merge of a branch", &their_writes, |clone, policy| {
-        clone.merge(branch, policy)
+        clone.merge(branch, policy).map(|it| it.writes)
     })?;
     user.run_to_completion("deletion of a branch", &their_writes, |clone, _| {
-        clone.delete_branch(branch, true)
+        clone.delete_branch(branch, true).map(|()| WriteListing::default())
     })
 }

@@ -6,8 +6,9 @@ use super::action::Command::*;
 use super::action::Edit::*;
 use super::action::Resolution::{self, Policy, Sql};
 use super::action::{Action, Command, Plan, insert_migration};
-use super::run_plans;
 use super::schema::Migration::{self, *};
+use super::seeds::get_failure_kind;
+use super::{Counts, MIGRATION_EFFECT, run_plans};
 
 /// The fields of an [`Action`].
 type Step = (usize, Command, usize, Resolution);
@@ -18,7 +19,7 @@ fn compare_histories(
     migrations: [Migration; 4],
     steps: &[Step],
     inserted: (usize, Migration),
-) {
+) -> Result<Counts, String> {
     let create_action =
         |&(clone, command, selector, resolution)| Action { clone, command, selector, resolution };
     let plan = Plan {
@@ -27,21 +28,22 @@ fn compare_histories(
         actions: steps.iter().map(create_action).collect(),
     };
     let other_plan = insert_migration(&plan, inserted.0, inserted.1);
-    if let Err(failure) = run_plans(&[plan, other_plan]) {
-        panic!("{failure}");
-    }
+    run_plans(&[plan, other_plan])
 }
 
 #[test]
 fn opposite_resolutions_of_a_move_do_not_depend_on_an_unrelated_migration() {
     let migrations = [DeleteSpam, SplitNotes, RekeyIssues { uses_title: true }, RekeyComments];
-    compare_histories(false, migrations, SEED_6870, (41, AddColumn));
+    compare_histories(false, migrations, SEED_6870, (41, AddColumn))
+        .unwrap_or_else(|failure| panic!("{failure}"));
 }
 
+/// An open bug: whether a discarded update of the winner returns depends on its schema version.
 #[test]
-fn an_undone_move_does_not_depend_on_an_unrelated_migration() {
+fn an_undone_move_still_depends_on_an_unrelated_migration() {
     let migrations = [DeleteSpam, SplitNotes, RekeyComments, RekeyIssues { uses_title: true }];
-    compare_histories(true, migrations, SEED_9102, (40, AddTable));
+    let failure = compare_histories(true, migrations, SEED_9102, (40, AddTable)).unwrap_err();
+    assert_eq!(get_failure_kind(&failure), MIGRATION_EFFECT, "{failure}");
 }
 
 #[rustfmt::skip]

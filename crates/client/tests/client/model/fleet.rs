@@ -109,8 +109,16 @@ impl Fleet {
             "{number}: clone {} on {branch} at version {version}: {command:?}",
             action.clone
         ));
-        let (user, state) =
-            (&mut User { clone, record: &mut self.record, resolution }, &mut self.state);
+        let (user, state) = (
+            &mut User {
+                clone,
+                record: &mut self.record,
+                resolution,
+                is_branch_merge: false,
+                is_merge_abandoned: false,
+            },
+            &mut self.state,
+        );
         match command {
             Command::Write { edit, should_commit } => {
                 write_row(user, edit, selector, should_commit)?
@@ -218,6 +226,7 @@ impl Fleet {
             Err(error) => return self.record.add_event("refused retirement", error),
         }
         self.old_versions.remove(0);
+        self.record.has_retired_version = true;
         if is_forced {
             self.record.forcibly_retired_version = version.0;
         }

@@ -69,7 +69,7 @@ pub fn is_within(row: &str, parent: &str) -> bool {
 }
 
 impl Ledger {
-    /// Records that the insert `id` and the `uncommitted` deletes of `row` have the net change of an update.
+    /// Records that the insert `id` and the `uncommitted` deletes of `row` restore an identical row, which is no write.
     pub fn record_replacement(&mut self, id: WriteId, row: &str, uncommitted: &BTreeSet<WriteId>) {
         let is_delete =
             |id: &&WriteId| self.writes[id].effect == Effect::Delete && self.writes[id].row == row;
@@ -192,9 +192,16 @@ impl Ledger {
             .map(|(_, other)| other);
         let overwrites = |other: &Write| other.row == write.row && other.effect == write.effect;
         let is_reinserted = |delete: &Write| {
-            let mut unseen = contents.receipts.difference(&delete.seen).map(|id| &self.writes[id]);
-            unseen.any(|it| {
-                (it.effect, &it.row) == (Effect::Insert, &write.row) && delete.cancels_insert
+            contents.receipts.difference(&delete.seen).any(|id| {
+                let it = &self.writes[id];
+                // A late delete merges with a delete of the same row, whose key can be in use again.
+                let follows_delete = it.version > delete.version
+                    && it.seen.iter().any(|id| {
+                        let other = &self.writes[id];
+                        (other.effect, &other.row) == (Effect::Delete, &write.row)
+                    });
+                (it.effect, &it.row) == (Effect::Insert, &write.row)
+                    && (delete.cancels_insert || follows_delete)
             })
         };
         let removes_row = |other: &Write| {

@@ -3,6 +3,7 @@
 
 mod action;
 mod commands;
+mod decisions;
 mod fixed_histories;
 mod fleet;
 mod ledger;
@@ -24,20 +25,17 @@ use self::seeds::{
 
 type Counts = BTreeMap<String, usize>;
 
+const MIGRATION_EFFECT: &str = "an unrelated migration has an effect";
+
 const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    (966, "reverted_update_returns_with_reinsert", "visible write of an absent transaction"),
-    (1101, "ours_restores_undeliverable_write", "visible write of an absent transaction"),
-    (1184, "reverted_update_returns_after_theirs", "visible write of an absent transaction"),
-    (1344, "delete_under_updated_key_meets_no_reinsert", "lost write"),
-    (1372, "migration_hides_conflict_of_revert", "an unrelated migration has an effect"),
-    (
-        1932,
-        "reverted_update_returns_after_opposite_choices",
-        "visible write of an absent transaction",
-    ),
-    (2123, "losing_increment_passes_to_reinserted_row", "visible loser of a conflict"),
-    (2571, "losing_update_of_split_row_returns", "visible loser of a conflict"),
-    (3179, "duplicate_of_separated_row_needs_a_commit", "stranded clone"),
+    (24, "superseded_retired_write_is_not_listed", "lost write"),
+    (45, "sql_does_not_resolve_kept_and_reverted_cell", "stranded clone"),
+    (141, "hint_of_sql_at_retired_version_loops", "stranded clone"),
+    (177, "theirs_stops_at_consequence", "refused theirs"),
+    (192, "late_delete_meets_no_reinsert", MIGRATION_EFFECT),
+    (966, "choice_spares_write_of_newer_version", MIGRATION_EFFECT),
+    (1101, "superseded_retired_write_is_not_listed", "lost write"),
+    (1344, "obsolete_conflict_of_older_version", MIGRATION_EFFECT),
 ];
 
 fn run_plan(plan: &Plan) -> Result<Outcome, String> {
@@ -88,7 +86,10 @@ fn random_commands_never_lose_repeat_or_strand_a_write() {
 
 #[test]
 fn commands_that_need_a_hint_or_met_a_fixed_bug_pass() {
-    run_seeds(vec![1324, 1392, 1726, 1834, 2051], |seed| run_plans(&create_plans(seed)));
+    run_seeds(
+        vec![113, 160, 1184, 1324, 1372, 1392, 1726, 1834, 1932, 2051, 2123, 2571, 3179],
+        |seed| run_plans(&create_plans(seed)),
+    );
 }
 
 #[test]

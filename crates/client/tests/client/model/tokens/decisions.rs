@@ -1,19 +1,39 @@
-//! Which writes the choice of a side may cost: those that a printed conflict names, and those that
-//! need a row or a key which one of them provided.
+//! Finds the changes that a resolution or a revert lists, and checks the listing against the ledger.
 
-use std::collections::BTreeSet;
-
-use anabranch_client::{ConflictKind, ConflictReport, NamedRow};
+use anabranch_client::{CommitId, ListedWrite, NamedRow, WriteListing};
 use itertools::Itertools;
 
-use super::ledger::{Action, Change, Decision, Effect, EventId, EventSet, Ledger, Write};
-use super::schema::{Column, KEY_OFFSET, RowKey, Snapshot, Table, Token, to_integer};
+use super::ledger::{
+    Action, Change, ChangeId, ChangeSet, Decision, Effect, EventSet, Ledger, Status,
+};
+use super::schema::{KEY_OFFSET, RowKey, Snapshot, Table, Token, to_integer};
 
 /// One side of a merge.
 #[derive(Clone, Default)]
 pub struct BranchState {
     pub events: EventSet,
     pub rows: Snapshot,
+}
+
+/// The events of one commit or of the uncommitted changes, with the rows before and after them.
+#[derive(Clone, Default)]
+pub struct Batch {
+    pub events: EventSet,
+    /// One pair for each merge while they were uncommitted, and then one for the commit.
+    pub snapshots: Vec<Snapshot>,
+    /// The uncommitted changes that a resolution has discarded. The commit need not have them.
+    pub dropped_changes: ChangeSet,
+    /// The same as the resolution has listed them.
+    pub dropped_writes: Vec<ListedWrite>,
+    /// The ID of the commit, and then those of its parents, which include its stashed parts.
+    pub commit_ids: Vec<CommitId>,
+}
+
+impl Batch {
+    fn list_changes(&self, ledger: &Ledger) -> Vec<(ChangeId, Change)> {
+        let changes = ledger.list_changes(&self.events);
+        changes.filter(|(id, _)| !self.dropped_changes.contains(id)).collect()
+    }
 }
 
 pub fn find_token(row: &Option<NamedRow>) -> Option<Token> {
@@ -25,145 +45,100 @@ fn to_row_key(table: &str, key: &NamedRow) -> Option<RowKey> {
     Some((table, key.iter().map(|(_, value)| to_integer(value).unwrap() % KEY_OFFSET).collect()))
 }
 
-/// Returns the decision that lets `winner` win `conflicts`.
-pub fn create_decision(
+/// Returns the changes that `writes` name. A write of none of `commits` is one of `uncommitted`.
+pub fn find_listed_changes(
     ledger: &Ledger,
-    conflicts: &[ConflictReport],
-    winner: &BranchState,
-    loser: &BranchState,
-) -> Decision {
-    let candidates = list_unshared_events(ledger, loser, winner);
-    let unshared = list_unshared_writes(ledger, [winner, loser]);
-    let Decision { mut losers, mut rejected_rows, mut fused_rows } = Decision::default();
-    for conflict in conflicts {
-        let tokens = list_named_tokens(conflict, &unshared, [winner, loser]);
-        let is_rejected =
-            |it: &&Token| loser.rows.contains_key(it) && !winner.rows.contains_key(it);
-        rejected_rows.extend(tokens.iter().filter(is_rejected));
-        let is_named = |it: &Change| {
-            rejected_rows.contains(&it.token)
-                || tokens.contains(&it.token) && names_change(conflict, it)
-        };
-        losers.extend(candidates.iter().filter(|&&id| {
-            ledger.find_write(id).is_some_and(|write| write.changes.iter().any(is_named))
-        }));
-        let is_new = |&token: &Token| {
-            unshared.iter().any(|it| it.changes.contains(&Change { token, effect: Effect::Insert }))
-        };
-        if let [Some(ours), Some(theirs)] =
-            [&conflict.ours, &conflict.theirs].map(|row| find_token(row).filter(is_new))
-            && conflict.kind == ConflictKind::Cell
-            && ours != theirs
-        {
-            fused_rows.push([ours, theirs]);
+    writes: &[ListedWrite],
+    commits: &[Batch],
+    uncommitted: &Batch,
+) -> ChangeSet {
+    let mut changes = ChangeSet::new();
+    for write in writes {
+        let commit = commits.iter().find(|it| it.commit_ids.contains(&write.commit));
+        let batch = commit.unwrap_or(uncommitted);
+        if batch.dropped_writes.contains(write) {
+            continue;
         }
+        let key = to_row_key(&write.table, &write.key);
+        let rows = batch.snapshots.iter().flatten();
+        let tokens = rows.filter(|(_, row)| Some(&row.key) == key.as_ref()).map(|(&it, _)| it);
+        let tokens = tokens.collect_vec();
+        // The write of a key has all cells of its row.
+        let is_named = |change: &Change| {
+            let column = match change.effect {
+                Effect::Add(_) => Some("views".to_owned()),
+                _ => change.get_column().map(|it| it.get_name()),
+            };
+            tokens.contains(&change.token) && (write.column.is_none() || write.column == column)
+        };
+        changes.extend(
+            batch.list_changes(ledger).into_iter().filter(|it| is_named(&it.1)).map(|it| it.0),
+        );
     }
-    while let Some(&id) = (candidates.difference(&losers))
-        .find(|&&id| losers.iter().any(|&lost_id| depends_on(ledger, id, lost_id)))
-    {
-        losers.insert(id);
-    }
-    Decision { losers, rejected_rows, fused_rows }
+    changes
 }
 
-/// Returns what a delete of the first row of `conflict` may do to the merged rows, which no user has read.
-pub fn describe_blind_delete(
+pub fn format_listing(listing: &WriteListing) -> String {
+    let WriteListing { discarded, kept, skipped } = listing;
+    let lists = [("discarded", discarded), ("kept", kept), ("skipped", skipped)];
+    let lines = lists.into_iter().flat_map(|(name, writes)| {
+        writes.iter().map(move |write| format!("\n      {name} {write}"))
+    });
+    lines.collect()
+}
+
+/// Checks that `decision` reverses nothing that `winner` has, unless `loser` had discarded it before.
+pub fn check_winning_changes(
     ledger: &Ledger,
-    conflict: &ConflictReport,
-    sides: &[BranchState; 2],
-) -> Write {
-    let conflict = ConflictReport { related_rows: Vec::new(), ..conflict.clone() };
-    let unshared = list_unshared_writes(ledger, sides.each_ref());
-    let mut tokens = list_named_tokens(&conflict, &unshared, sides.each_ref());
-    let changes = tokens.iter().map(|&token| Change { token, effect: Effect::Delete });
-    let mut changes = changes.collect_vec();
-    let rows = sides.iter().flat_map(|side| &side.rows).sorted_by_key(|(_, row)| row.key.0);
-    for (&token, row) in rows {
-        for (&column, value) in row.cells.iter().filter(|(it, _)| it.get_parent_table().is_some()) {
-            if value.is_some_and(|parent| tokens.contains(&parent)) {
-                let effect = if column.cascades_deletes() {
-                    Effect::Cascade
-                } else {
-                    Effect::SetNull(column)
-                };
-                tokens.extend(column.cascades_deletes().then_some(token));
-                changes.push(Change { token, effect });
+    decision: &Decision,
+    [winner, loser]: [&EventSet; 2],
+) -> Result<(), String> {
+    let has_status = |known: &EventSet, id: ChangeId, status| {
+        known.contains(&id.0) && ledger.get_status(id, known) == status
+    };
+    let is_winning = |&&id: &&ChangeId| {
+        has_status(winner, id, Status::Required) && !has_status(loser, id, Status::Discarded)
+    };
+    if let Some(id) = decision.discarded.iter().find(is_winning) {
+        return Err(format!("property 6, discarded write of the winner: change {id:?}"));
+    }
+    match decision.kept.iter().find(|&&id| has_status(winner, id, Status::Discarded)) {
+        Some(id) => {
+            Err(format!("property 6, kept write that the winner had discarded: change {id:?}"))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Returns what the revert of `commit` does in a state that has the events `known`.
+/// Fails unless `skipped` has exactly those of its changes that are not in effect.
+pub fn create_revert(
+    ledger: &Ledger,
+    commit: &Batch,
+    known: &EventSet,
+    skipped: &ChangeSet,
+) -> Result<Decision, String> {
+    let mut revert = Decision::default();
+    for (id, change) in commit.list_changes(ledger) {
+        // A commit has no write of a row that it both inserts and deletes.
+        let is_recorded = !ledger.events[id.0].is_optional
+            && commit.snapshots.iter().rev().take(2).any(|rows| rows.contains_key(&change.token));
+        match (ledger.get_status(id, known), skipped.contains(&id)) {
+            (Status::Required, true) => {
+                return Err(format!("property 6, skipped write that is in effect: change {id:?}"));
             }
+            (Status::Discarded, false) if is_recorded => {
+                return Err(format!("property 6, skipped write that is not listed: change {id:?}"));
+            }
+            (Status::Discarded, _) | (_, true) => {}
+            _ => _ = revert.discarded.insert(id),
         }
     }
-    Write { changes, ..Write::default() }
-}
-
-fn list_unshared_writes<'a>(
-    ledger: &'a Ledger,
-    [first, second]: [&BranchState; 2],
-) -> Vec<&'a Write> {
-    let events =
-        &list_unshared_events(ledger, first, second) | &list_unshared_events(ledger, second, first);
-    events.into_iter().filter_map(|id| ledger.find_write(id)).collect()
-}
-
-/// Returns the events that only `side` has, and those that only it has decided against.
-fn list_unshared_events(ledger: &Ledger, side: &BranchState, other: &BranchState) -> EventSet {
-    let mut events = &side.events - &other.events;
-    for id in events.clone() {
-        if let Action::Decision(Decision { losers, .. }) = &ledger.events[id].action {
-            events.extend(losers);
+    for &id in &commit.events {
+        if let Action::Revert(Decision { discarded, kept }) = &ledger.events[id].action {
+            revert.kept.extend(discarded);
+            revert.discarded.extend(kept);
         }
     }
-    events
-}
-
-/// Returns the rows that have a key of `conflict` on one of `sides`, or had it since they diverged.
-fn list_named_tokens(
-    conflict: &ConflictReport,
-    unshared_writes: &[&Write],
-    sides: [&BranchState; 2],
-) -> BTreeSet<Token> {
-    let related_keys = conflict.related_rows.iter().map(|(table, key)| to_row_key(table, key));
-    let keys = related_keys.chain([to_row_key(&conflict.table, &conflict.key)]).flatten();
-    let keys = keys.collect_vec();
-    let current = sides.into_iter().flat_map(|it| &it.rows).map(|(token, row)| (&row.key, token));
-    let former = unshared_writes.iter().flat_map(|it| it.freed_keys.iter().chain(&it.taken_keys));
-    let holders = current.chain(former.map(|(key, token)| (key, token)));
-    let tokens = holders.filter(|(key, _)| keys.contains(key)).map(|(_, token)| *token);
-    tokens.chain(find_token(&conflict.ours)).chain(find_token(&conflict.theirs)).collect()
-}
-
-/// Returns whether `conflict` names `change`, given that it names the row.
-fn names_change(conflict: &ConflictReport, change: &Change) -> bool {
-    let has_column = |name: &str| conflict.columns.iter().any(|column| column == name);
-    let is_named_cell = match change.effect {
-        Effect::Add(_) => has_column("views"),
-        _ => change.get_column().is_some_and(|column| has_column(&column.get_name())),
-    };
-    let is_removal = matches!(change.effect, Effect::Delete | Effect::Cascade);
-    match conflict.kind {
-        // If the tokens conflict, the sides have different rows under the key.
-        ConflictKind::Cell => is_named_cell || has_column("token"),
-        ConflictKind::Unique => is_named_cell || is_removal,
-        ConflictKind::ForeignKey => {
-            is_named_cell || is_removal || change.get_column() == Some(Column::Id)
-        }
-        _ => true,
-    }
-}
-
-/// Returns whether the event `id` needs a row or a key that the event `lost_id` provided.
-fn depends_on(ledger: &Ledger, id: EventId, lost_id: EventId) -> bool {
-    let (Some(write), Some(lost)) = (ledger.find_write(id), ledger.find_write(lost_id)) else {
-        return false;
-    };
-    let takes_key_of = |taker: &Write, giver: &Write| {
-        let mut pairs = taker.taken_keys.iter().cartesian_product(&giver.freed_keys);
-        pairs.any(|(taken, freed)| taken.0 == freed.0)
-    };
-    let uses_row = |&(_, token): &(RowKey, Token)| {
-        write.changes.iter().any(|it| it.token == token || it.get_parent() == Some(token))
-    };
-    let is_same_commit = ledger.events[id].commit == ledger.events[lost_id].commit;
-    (is_same_commit || ledger.has_seen(id, lost_id))
-        && (takes_key_of(write, lost)
-            || takes_key_of(lost, write)
-            || lost.freed_keys.iter().chain(&lost.taken_keys).any(uses_row))
+    Ok(revert)
 }

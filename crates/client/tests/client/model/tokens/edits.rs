@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use super::ledger::{Change, Effect, Write};
+use super::ledger::{Change, Effect};
 use super::schema::{Column, Snapshot, Table, Token};
 use super::steps::{Edit, StepId};
 
@@ -55,12 +55,12 @@ pub fn format_edit(
     }
 }
 
-/// Returns the write that turned `before` into `after`. It deleted the row `deleted` directly.
-pub fn describe_write(before: &Snapshot, after: &Snapshot, deleted: Option<Token>) -> Write {
-    let mut write = Write::default();
+/// Returns the changes of the write that turned `before` into `after`. It deleted the row `deleted` directly.
+pub fn describe_write(before: &Snapshot, after: &Snapshot, deleted: Option<Token>) -> Vec<Change> {
+    let mut changes = Vec::new();
     for &token in before.keys().chain(after.keys()).unique() {
         let (old, new) = (before.get(&token), after.get(&token));
-        let mut add_effect = |effect| write.changes.push(Change { token, effect });
+        let mut add_effect = |effect| changes.push(Change { token, effect });
         match (old, new) {
             (_, None) if deleted == Some(token) => add_effect(Effect::Delete),
             (_, None) => add_effect(Effect::Cascade),
@@ -84,11 +84,6 @@ pub fn describe_write(before: &Snapshot, after: &Snapshot, deleted: Option<Token
                 }
             }
         }
-        let [old_key, new_key] = [old, new].map(|row| row.map(|row| (row.key.clone(), token)));
-        if old_key != new_key {
-            write.freed_keys.extend(old_key);
-            write.taken_keys.extend(new_key);
-        }
     }
-    write
+    changes
 }

@@ -4,11 +4,14 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
-use super::schema::{Column, RowKey, Token};
+use super::schema::{Column, Token};
 
 /// An index into [`Ledger::events`].
 pub type EventId = usize;
 pub type EventSet = BTreeSet<EventId>;
+/// The event of a write, and an index into its changes.
+pub type ChangeId = (EventId, usize);
+pub type ChangeSet = BTreeSet<ChangeId>;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Effect {
@@ -40,42 +43,20 @@ impl Change {
             Effect::Insert | Effect::Delete | Effect::Add(_) | Effect::Cascade => None,
         }
     }
-
-    /// Returns the row that this change makes its row refer to.
-    pub fn get_parent(&self) -> Option<Token> {
-        let Effect::Set(column, value) = self.effect else { return None };
-        column.get_parent_table().and(value)
-    }
-}
-
-/// One statement, with its foreign key actions.
-#[derive(Clone, Debug, Default)]
-pub struct Write {
-    pub changes: Vec<Change>,
-    pub freed_keys: Vec<(RowKey, Token)>,
-    pub taken_keys: Vec<(RowKey, Token)>,
-    /// For an insert, the rows with its key whose deletes are uncommitted. The commit records an update
-    /// of that key, so a reference to one of them may lead to it.
-    pub predecessors: Vec<Token>,
 }
 
 #[derive(Debug)]
 pub enum Action {
-    Write(Write),
-    /// Undoes a write or a revert. The revert of a commit has one for each of the commit's events.
-    Revert(EventId),
-    /// A choice of a side for printed conflicts.
-    Decision(Decision),
+    /// One statement, with its foreign key actions.
+    Write(Vec<Change>),
+    Resolution(Decision),
+    Revert(Decision),
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Decision {
-    /// The events of the losing side that the conflicts name, and those that depend on them.
-    pub losers: EventSet,
-    /// The named rows that only the losing side had.
-    pub rejected_rows: Vec<Token>,
-    /// The pairs of rows that the sides inserted with one key, which makes them one row.
-    pub fused_rows: Vec<[Token; 2]>,
+    pub discarded: ChangeSet,
+    pub kept: ChangeSet,
 }
 
 #[derive(Debug)]
@@ -93,13 +74,7 @@ pub struct Event {
 pub enum Status {
     Required,
     Optional,
-    Reverted,
-}
-
-impl Status {
-    pub fn to_optional(self) -> Self {
-        if self == Self::Required { Self::Optional } else { self }
-    }
+    Discarded,
 }
 
 #[derive(Default)]
@@ -116,45 +91,45 @@ impl Ledger {
         id
     }
 
-    /// Returns the event that `id` undoes or restores if that is a revert, and otherwise `id`.
-    pub fn find_write_id(&self, id: EventId) -> EventId {
-        match self.events[id].action {
-            Action::Revert(target) => self.find_write_id(target),
-            _ => id,
+    /// Returns the changes of the event `id`. A decision has none.
+    pub fn get_changes(&self, id: EventId) -> &[Change] {
+        match &self.events[id].action {
+            Action::Write(changes) => changes,
+            Action::Resolution(_) | Action::Revert(_) => &[],
         }
     }
 
-    /// Returns the write that the event `id` makes, undoes or restores.
-    pub fn find_write(&self, id: EventId) -> Option<&Write> {
-        match &self.events[self.find_write_id(id)].action {
-            Action::Write(write) => Some(write),
-            _ => None,
-        }
+    pub fn list_changes(&self, events: &EventSet) -> impl Iterator<Item = (ChangeId, Change)> {
+        events.iter().flat_map(|&id| {
+            self.get_changes(id).iter().enumerate().map(move |(index, it)| ((id, index), *it))
+        })
     }
 
     pub fn has_seen(&self, id: EventId, other_id: EventId) -> bool {
         self.events[id].seen.contains(&other_id)
     }
 
-    pub fn is_concurrent(&self, id: EventId, other_id: EventId) -> bool {
-        !self.has_seen(id, other_id) && !self.has_seen(other_id, id)
-    }
-
-    /// Returns the status of the event `id` in a state that has the events `known`.
-    pub fn get_status(&self, id: EventId, known: &EventSet) -> Status {
-        let (mut reverts, mut is_optional) = (Vec::new(), self.events[id].is_optional);
-        for &other_id in known {
-            match &self.events[other_id].action {
-                Action::Revert(target) if *target == id => {
-                    reverts.push(self.get_status(other_id, known))
-                }
-                Action::Decision(it) => is_optional |= it.losers.contains(&id),
-                _ => {}
+    /// Returns the status of the change `id` in a state that has the events `known`. The newest
+    /// decisions about it determine that.
+    pub fn get_status(&self, id: ChangeId, known: &EventSet) -> Status {
+        let decisions = known.iter().filter_map(|&other_id| match &self.events[other_id].action {
+            Action::Resolution(it) | Action::Revert(it) => {
+                let status = match (it.discarded.contains(&id), it.kept.contains(&id)) {
+                    (false, false) => return None,
+                    (true, false) if !self.events[other_id].is_optional => Status::Discarded,
+                    (false, true) if !self.events[other_id].is_optional => Status::Required,
+                    _ => Status::Optional,
+                };
+                Some((other_id, status))
             }
-        }
-        match reverts.into_iter().all_equal_value() {
-            Ok(Status::Required) => Status::Reverted,
-            Ok(Status::Reverted) | Err(None) if !is_optional => Status::Required,
+            Action::Write(_) => None,
+        });
+        let decisions = decisions.collect_vec();
+        let is_newest = |id| decisions.iter().all(|&(other_id, _)| !self.has_seen(other_id, id));
+        let newest = decisions.iter().filter(|(id, _)| is_newest(*id)).map(|(_, status)| *status);
+        match newest.into_iter().all_equal_value() {
+            Ok(Status::Discarded) => Status::Discarded,
+            Ok(Status::Required) | Err(None) if !self.events[id.0].is_optional => Status::Required,
             _ => Status::Optional,
         }
     }

@@ -1,12 +1,17 @@
-//! Merges and their resolutions, with the checks of property 8.
+//! Merges and their resolutions, with the checks of properties 6 and 8.
 
-use anabranch_client::{ConflictKind, ConflictPolicy, ConflictReport, Error, Repository, Side};
+use anabranch_client::{
+    CommitId, ConflictKind, ConflictPolicy, ConflictReport, Error, Repository, ResolveReport, Side,
+    WriteListing,
+};
 use itertools::Itertools;
 
-use super::decisions::{BranchState, create_decision, describe_blind_delete, find_token};
-use super::ledger::{Action, Change, Decision, Effect, Write};
+use super::decisions::{
+    Batch, BranchState, check_winning_changes, find_listed_changes, find_token, format_listing,
+};
+use super::ledger::{Action, Change, Decision, Effect, EventSet};
 use super::runner::{BRANCH_NAMES, Runner, format_error};
-use super::schema::Column;
+use super::schema::{Column, Snapshot, format_snapshot, read_snapshot};
 use super::steps::{Choice, Method};
 use crate::support::copy_directory;
 
@@ -22,18 +27,36 @@ pub enum Source {
 }
 
 impl Source {
-    fn run(self, clone: &Repository, other: &str, policy: ConflictPolicy) -> Result<(), Error> {
+    fn run(
+        self,
+        clone: &Repository,
+        other: &str,
+        policy: ConflictPolicy,
+    ) -> Result<WriteListing, Error> {
         match self {
-            Self::Sync => clone.sync(None, policy).map(drop),
-            Self::Pull => clone.pull(None, policy).map(drop),
-            Self::RemoteMain => clone.merge("origin/main", policy).map(drop),
-            Self::OtherBranch => clone.merge(other, policy).map(drop),
+            Self::Sync => clone.sync(None, policy).map(|it| it.writes),
+            Self::Pull => clone.pull(None, policy).map(|it| it.writes),
+            Self::RemoteMain => clone.merge("origin/main", policy).map(|it| it.writes),
+            Self::OtherBranch => clone.merge(other, policy).map(|it| it.writes),
         }
     }
 }
 
-/// Our side and their side, as they were before a merge.
-type Sides = [BranchState; 2];
+/// The choices of one merge, and what its last command has reported.
+#[derive(Default)]
+struct Outcome {
+    winners: Vec<Side>,
+    /// The changes that `resolve --sql` has made.
+    changes: Vec<Change>,
+    commit: Option<CommitId>,
+    listing: WriteListing,
+}
+
+impl Outcome {
+    fn set_report(&mut self, report: ResolveReport) {
+        (self.commit, self.listing) = (report.commit, report.writes);
+    }
+}
 
 impl Runner {
     /// Merges `source` to the end, and resolves its conflicts by `choice`.
@@ -42,7 +65,7 @@ impl Runner {
             self.commit()?;
         }
         self.migrate()?;
-        let user = self.get_user();
+        let (user, uncommitted) = (self.get_user(), self.read_uncommitted()?);
         let other_name = BRANCH_NAMES[1 - user.branch_index];
         let theirs = user.other.as_ref().filter(|_| source == Source::OtherBranch);
         let sides = [user.current.clone(), theirs.unwrap_or(&self.remote_state).clone()];
@@ -51,22 +74,37 @@ impl Runner {
             Choice::Theirs(method) => (Side::Theirs, method),
         };
         self.get_user_mut().current.events.extend(&sides[1].events);
+        if !uncommitted.events.is_empty() {
+            self.get_user_mut().uncommitted = uncommitted.clone();
+        }
         self.log(&format!("{source:?}"), format_args!("{choice:?}"));
         let run_merge = |runner: &Self, policy| {
             runner.run_refusable(|clone| source.run(clone, other_name, policy))
         };
         if run_merge(self, ConflictPolicy::Stop)?.is_err() {
-            let mut is_complete = false;
+            let mut outcome = None;
             if method == Method::Policy {
-                self.preview_policy(source, other_name, &sides, side)?;
-                let result = run_merge(self, ConflictPolicy::Choose(side))?;
-                is_complete = result.is_ok();
-                let name = if is_complete { "policy" } else { "stopped policy" };
-                self.log(name, result.err().map_or(String::new(), |error| error.to_string()));
+                let expected_rows = self.preview_policy(source, other_name, side)?;
+                match run_merge(self, ConflictPolicy::Choose(side))? {
+                    Ok(listing) => {
+                        self.check_policy_rows(&expected_rows)?;
+                        outcome =
+                            Some(Outcome { winners: vec![side], listing, ..Outcome::default() });
+                    }
+                    Err(error) if side == Side::Ours => self.log("stopped policy", error),
+                    Err(error) => return Err(format!("property 8, stopped theirs: {error}")),
+                }
             }
-            if !is_complete {
-                self.resolve_conflicts(&sides, side, method)?;
+            if outcome.is_none() {
+                outcome = self.resolve_conflicts(side, method)?;
             }
+            if outcome.is_none() {
+                self.log("merge --abort", "");
+                self.get_user().clone.abort_merge().map_err(format_error)?;
+                run_merge(self, ConflictPolicy::Stop)?.unwrap_err();
+                outcome = self.resolve_conflicts(side, Method::All)?;
+            }
+            self.record_outcome(outcome.unwrap(), &sides, &uncommitted)?;
             self.check_user()?;
             run_merge(self, ConflictPolicy::Stop)?
                 .map_err(|error| format!("property 8, conflict after a resolution: {error}"))?;
@@ -77,152 +115,180 @@ impl Runner {
         Ok(())
     }
 
-    /// A policy prints no conflicts. It may cost only what a user who chooses `side` in a copy of the
-    /// clone is shown.
+    /// Returns the rows that a user gets who chooses `side` in a copy of the clone.
     fn preview_policy(
         &mut self,
         source: Source,
         other_name: &str,
-        sides: &Sides,
         side: Side,
-    ) -> Result<(), String> {
+    ) -> Result<Snapshot, String> {
         let path = self.remote.get_path("copy");
         copy_directory(self.get_user().clone.get_directory(), &path);
         let copy = self.remote.open_clone("copy", self.remote.get_options());
         let source = if source == Source::Sync { Source::Pull } else { source };
-        let mut is_stopped = source.run(&copy, other_name, ConflictPolicy::Stop).is_err();
+        drop(source.run(&copy, other_name, ConflictPolicy::Stop));
         for _ in 0..MAX_ROUND_COUNT {
             let conflicts = copy.list_conflicts().map_err(format_error)?;
-            if !is_stopped || conflicts.is_empty() {
+            if conflicts.is_empty() {
                 break;
             }
-            self.record_decision(&conflicts, sides, side);
-            is_stopped = copy.resolve(side, None, &[]).is_ok();
+            self.log_conflicts(&conflicts);
+            copy.resolve(side, None, &[])
+                .map_err(|error| format!("property 8, refused first side: {error}"))?;
         }
+        let rows = read_snapshot(&mut copy.connect_sql().unwrap());
         drop(copy);
         std::fs::remove_dir_all(path).unwrap();
+        rows
+    }
+
+    fn check_policy_rows(&mut self, expected: &Snapshot) -> Result<(), String> {
+        self.log("policy", "");
+        let actual = read_snapshot(&mut self.get_user().clone.connect_sql().unwrap())?;
+        if actual != *expected {
+            let [actual, expected] = [&actual, expected].map(format_snapshot);
+            return Err(format!(
+                "property 8, policy differs from resolve: {actual}, not {expected}"
+            ));
+        }
         Ok(())
     }
 
-    fn resolve_conflicts(
-        &mut self,
-        sides: &Sides,
-        side: Side,
-        method: Method,
-    ) -> Result<(), String> {
+    /// Returns `None` if the choices so far let neither side win a conflict.
+    fn resolve_conflicts(&mut self, side: Side, method: Method) -> Result<Option<Outcome>, String> {
+        let mut outcome = Outcome::default();
         for round in 0..MAX_ROUND_COUNT {
             let conflicts = self.get_user().clone.list_conflicts().map_err(format_error)?;
             if conflicts.is_empty() && round == 0 {
                 return Err("property 8, stopped merge without conflicts: see below".into());
             } else if conflicts.is_empty() {
-                return Ok(());
+                return Ok(Some(outcome));
             }
-            if method == Method::Sql && self.resolve_with_sql(&conflicts[0])? {
+            self.log_conflicts(&conflicts);
+            if method == Method::Sql && self.resolve_with_sql(&conflicts[0], &mut outcome)? {
                 continue;
             }
             let is_opposite = method == Method::Alternating && round % 2 == 1;
             let side = if is_opposite { side.to_opposite() } else { side };
-            // The hint of a refused choice names the other side and `--sql`.
-            let attempts =
-                [method, Method::Key].into_iter().cartesian_product([side, side.to_opposite()]);
-            let mut is_resolved = false;
-            for (method, side) in attempts {
-                is_resolved = is_resolved || self.choose_side(sides, side, method)?;
-            }
-            if !is_resolved {
-                self.delete_conflicting_row(&conflicts[0], sides)?;
+            if !self.choose_side(side, method, &mut outcome)?
+                && !self.choose_side(side.to_opposite(), method, &mut outcome)?
+            {
+                return Ok(None);
             }
         }
         Err("property 8, conflicts without end: see below".into())
     }
 
-    /// Returns whether `resolve` has decided conflicts for `side`.
-    fn choose_side(&mut self, sides: &Sides, side: Side, method: Method) -> Result<bool, String> {
+    /// Returns whether `resolve` has decided conflicts for `side`. It may refuse only if an earlier
+    /// choice of the merge was another one, and must then name `merge --abort`.
+    fn choose_side(
+        &mut self,
+        side: Side,
+        method: Method,
+        outcome: &mut Outcome,
+    ) -> Result<bool, String> {
         let listed = self.get_user().clone.list_conflicts().map_err(format_error)?;
         let (table, key) = (&listed[0].table, &listed[0].key);
         let has_key = matches!(method, Method::Key | Method::Alternating);
         let table = (has_key || method == Method::Table).then_some(table.as_str());
         let keys = key.iter().filter(|_| has_key).map(|(_, value)| value.to_string()).collect_vec();
-        let is_selected = |conflict: &&ConflictReport| {
-            let related = conflict.related_rows.iter().map(|(table, key)| (table, key));
-            related.chain([(&conflict.table, &conflict.key)]).any(|(row_table, row_key)| {
-                table.is_none_or(|table| table == row_table) && (!has_key || row_key == key)
-            })
-        };
-        let selected = listed.iter().filter(is_selected).cloned().collect_vec();
-        let result = self.run_refusable(|clone| clone.resolve(side, table, &keys))?;
-        // A choice can succeed for the listed conflicts, and be refused for one that depends on them.
-        let is_decided =
-            result.is_ok() || self.get_user().clone.list_conflicts().unwrap() != listed;
-        if is_decided {
-            self.record_decision(&selected, sides, side);
-        }
         let command = format!("{side:?} {} {}", table.unwrap_or_default(), keys.join(" "));
-        match result {
-            Ok(_) => self.log("resolve", command),
-            Err(error) => self.log("refused resolve", format_args!("{command}: {error}")),
+        let is_mixed = outcome.winners.contains(&side.to_opposite()) || !outcome.changes.is_empty();
+        match self.run_refusable(|clone| clone.resolve(side, table, &keys))? {
+            Ok(report) => {
+                self.log("resolve", command);
+                outcome.set_report(report);
+            }
+            Err(error) if !is_mixed => {
+                return Err(format!("property 8, refused first side: {command}: {error}"));
+            }
+            Err(error) if !error.get_hint().unwrap().contains("merge --abort") => {
+                return Err(format!("property 8, hint without an abort: {command}: {error}"));
+            }
+            Err(error) => {
+                self.log("refused resolve", format_args!("{command}: {error}"));
+                // A choice can succeed for the listed conflicts, and be refused for a dependent one.
+                if self.get_user().clone.list_conflicts().unwrap() == listed {
+                    return Ok(false);
+                }
+            }
         }
-        Ok(is_decided)
+        outcome.winners.push(side);
+        Ok(true)
     }
 
-    fn record_decision(&mut self, conflicts: &[ConflictReport], sides: &Sides, winner: Side) {
+    fn log_conflicts(&mut self, conflicts: &[ConflictReport]) {
         for ConflictReport { kind, schema_version, message, .. } in conflicts {
             self.log(&format!("{kind:?} conflict"), format_args!("at {schema_version}: {message}"));
         }
-        let [ours, theirs] = sides;
-        let (winner, loser) = if winner == Side::Ours { (ours, theirs) } else { (theirs, ours) };
-        let decision = create_decision(&self.ledger, conflicts, winner, loser);
-        self.transcript.push(format!("    {decision:?}"));
-        self.add_event(Action::Decision(decision));
     }
 
-    /// Deletes the row of a conflict that no side can win.
-    fn delete_conflicting_row(
+    /// Adds the events of a complete resolution. `sides` are ours and theirs before the merge.
+    fn record_outcome(
         &mut self,
-        conflict: &ConflictReport,
-        sides: &Sides,
+        Outcome { winners, changes, commit, listing }: Outcome,
+        sides: &[BranchState; 2],
+        uncommitted: &Batch,
     ) -> Result<(), String> {
-        let key =
-            conflict.key.iter().map(|(name, value)| format!("{name} = {value}")).join(" AND ");
-        let sql = format!("DELETE FROM {} WHERE {key}", conflict.table);
-        self.log(
-            &format!("delete for a {:?} conflict", conflict.kind),
-            format_args!("{sql}; for {}", conflict.message),
-        );
-        let report = self.get_user().clone.resolve_with_sql(&sql);
-        let report = report.map_err(|error| format!("property 8, refused SQL: {error}"))?;
-        if report.resolved_count == 0 {
-            return Err(format!("property 8, no hint works: {}", conflict.message));
+        self.log("listing", format_listing(&listing));
+        let [discarded, kept] = [&listing.discarded, &listing.kept]
+            .map(|writes| find_listed_changes(&self.ledger, writes, &self.commits, uncommitted));
+        let decision = Decision { discarded, kept };
+        if let Ok(side) = winners.iter().all_equal_value()
+            && changes.is_empty()
+        {
+            let [ours, theirs] = sides.each_ref().map(|side| &side.events);
+            let sides = if *side == Side::Ours { [ours, theirs] } else { [theirs, ours] };
+            check_winning_changes(&self.ledger, &decision, sides)?;
         }
-        let write = describe_blind_delete(&self.ledger, conflict, sides);
-        self.add_event(Action::Decision(Decision::default()));
-        let id = self.add_event(Action::Write(write));
-        self.ledger.events[id].is_optional = true;
+        let id = self.add_event(Action::Resolution(decision.clone()));
+        if !uncommitted.events.is_empty() {
+            // The listing does not say which part of the resolution is among the uncommitted changes.
+            self.ledger.events[id].is_optional = true;
+            let dropped = decision.discarded.iter().filter(|it| uncommitted.events.contains(&it.0));
+            let batch = &mut self.users[self.user_index].uncommitted;
+            batch.dropped_changes.extend(dropped);
+            let is_committed = |id| self.commits.iter().any(|it| it.commit_ids.contains(&id));
+            let writes = listing.discarded.into_iter().filter(|it| !is_committed(it.commit));
+            batch.dropped_writes.extend(writes);
+            let id = self.add_event(Action::Resolution(decision));
+            self.get_user_mut().uncommitted.events.insert(id);
+        }
+        if let Some(commit) = commit {
+            let changes = changes.into_iter();
+            let events: EventSet =
+                changes.map(|it| self.add_event(Action::Write(vec![it]))).collect();
+            let snapshots = vec![self.read_head()?.rows];
+            self.add_commit(commit, Batch { events, snapshots, ..Batch::default() });
+        }
         Ok(())
     }
 
     /// Writes a new title or removes a slug if that settles `conflict`, and returns whether it did.
-    fn resolve_with_sql(&mut self, conflict: &ConflictReport) -> Result<bool, String> {
+    fn resolve_with_sql(
+        &mut self,
+        conflict: &ConflictReport,
+        outcome: &mut Outcome,
+    ) -> Result<bool, String> {
         let tokens = [&conflict.ours, &conflict.theirs].into_iter().filter_map(find_token);
         let (column, value) = match (conflict.kind, &conflict.columns[..]) {
             (ConflictKind::Cell, [name]) if name == "title" => {
-                (Column::Title, Some(1000 + self.ledger.events.len() as i64))
+                let number = 1000 + self.ledger.events.len() + outcome.changes.len();
+                (Column::Title, Some(number as i64))
             }
             (ConflictKind::Unique, _) => (Column::Slug, None),
             _ => return Ok(false),
         };
-        let is_committed = self.get_user().uncommitted.is_empty();
+        let is_committed = self.get_user().uncommitted.events.is_empty();
         let Some(token) = tokens.dedup().exactly_one().ok().filter(|_| is_committed) else {
             return Ok(false);
         };
         let literal = value.map_or("NULL".to_owned(), |value| value.to_string());
         let (table, name) = (&conflict.table, column.get_name());
         let sql = format!("UPDATE {table} SET {name} = {literal} WHERE token = {token}");
-        self.log("resolve --sql", format_args!("{sql}; for {}", conflict.message));
-        self.get_user().clone.resolve_with_sql(&sql).map_err(format_error)?;
-        self.add_event(Action::Decision(Decision::default()));
-        let changes = vec![Change { token, effect: Effect::Set(column, value) }];
-        self.add_event(Action::Write(Write { changes, ..Write::default() }));
+        self.log("resolve --sql", &sql);
+        outcome.set_report(self.get_user().clone.resolve_with_sql(&sql).map_err(format_error)?);
+        outcome.changes.push(Change { token, effect: Effect::Set(column, value) });
         Ok(true)
     }
 }

@@ -6,7 +6,7 @@ use anabranch_client::{CommitId, Error, ErrorCode, MigrationFile, SchemaVersion,
 use itertools::Itertools;
 
 use super::super::Counts;
-use super::decisions::BranchState;
+use super::decisions::{Batch, BranchState, create_revert, find_listed_changes, format_listing};
 use super::edits::{describe_write, format_edit};
 use super::ledger::{Action, Change, Effect, EventId, EventSet, Ledger, Status};
 use super::merges::Source;
@@ -28,7 +28,7 @@ pub struct User {
     pub other: Option<BranchState>,
     /// An index into [`BRANCH_NAMES`].
     pub branch_index: usize,
-    pub uncommitted: EventSet,
+    pub uncommitted: Batch,
     /// The local rows of each schema version. The branches of one version share them.
     notes: BTreeMap<u32, BTreeSet<StepId>>,
 }
@@ -42,7 +42,7 @@ pub struct Runner {
     /// The index of the clone that runs the current step.
     pub user_index: usize,
     published_migrations: Vec<Migration>,
-    commits: Vec<CommitId>,
+    pub commits: Vec<Batch>,
     /// The first event of each step that wrote or reverted.
     pub events_by_step: BTreeMap<StepId, EventId>,
     next_amount: i64,
@@ -84,7 +84,7 @@ impl Runner {
             current: remote_state.clone(),
             other: None,
             branch_index: 0,
-            uncommitted: EventSet::new(),
+            uncommitted: Batch::default(),
             notes: BTreeMap::new(),
         };
         Self {
@@ -178,7 +178,7 @@ impl Runner {
         self.get_user_mut().current.rows = rows;
         let user = self.get_user();
         check_rows(&self.ledger, &user.current.events, &user.current.rows)?;
-        if !user.uncommitted.is_empty() {
+        if !user.uncommitted.events.is_empty() {
             let BranchState { events, rows } = self.read_head()?;
             check_rows(&self.ledger, &events, &rows)
                 .map_err(|failure| format!("{failure}, at HEAD {}", format_snapshot(&rows)))?;
@@ -197,7 +197,7 @@ impl Runner {
     pub fn read_head(&self) -> Result<BranchState, String> {
         let user = self.get_user();
         let rows = read_snapshot(&mut user.clone.connect_sql_at("HEAD").unwrap())?;
-        Ok(BranchState { events: &user.current.events - &user.uncommitted, rows })
+        Ok(BranchState { events: &user.current.events - &user.uncommitted.events, rows })
     }
 
     fn write_rows(&mut self, id: StepId, edit: &Edit) -> Result<(), String> {
@@ -219,33 +219,23 @@ impl Runner {
         };
         let rows = read_snapshot(&mut user.clone.connect_sql().unwrap())?;
         let deleted = if let Edit::Delete(token) = edit { Some(*token) } else { None };
-        let mut write = describe_write(&user.current.rows, &rows, deleted);
-        if let Edit::Insert(..) = edit {
-            let known = user.current.events.iter().filter_map(|&it| self.ledger.find_write(it));
-            let holders = known.flat_map(|it| &it.taken_keys);
-            let holders =
-                holders.filter(|(key, it)| *key == rows[&id].key && !rows.contains_key(it));
-            let head = self.read_head()?.rows;
-            write.predecessors =
-                holders.map(|(_, token)| *token).filter(|it| head.contains_key(it)).collect();
-        }
+        let write = describe_write(&user.current.rows, &rows, deleted);
         if let Edit::Insert(..) | Edit::Increment(_) = edit {
             self.next_amount = amount.saturating_mul(4);
         }
         let event_id = self.add_event(Action::Write(write));
         self.log("write", format_args!("{event_id}: {sql}"));
         self.events_by_step.insert(id, event_id);
-        self.get_user_mut().uncommitted.insert(event_id);
+        self.get_user_mut().uncommitted.events.insert(event_id);
         self.mark_overwritten_writes(event_id, &rows)?;
         self.check_user()
     }
 
-    /// Marks the uncommitted updates that the write `last_id`, which gave `rows`, has removed from
+    /// Marks the uncommitted writes that the write `last_id`, which gave `rows`, has removed from
     /// the net change.
     fn mark_overwritten_writes(&mut self, last_id: EventId, rows: &Snapshot) -> Result<(), String> {
-        let (head, last) =
-            (self.read_head()?.rows, self.ledger.find_write(last_id).unwrap().clone());
-        for id in self.get_user().uncommitted.clone() {
+        let (head, last) = (self.read_head()?.rows, self.ledger.get_changes(last_id).to_vec());
+        for id in self.get_user().uncommitted.events.clone() {
             let is_overwritten = |change: &Change| {
                 let overwrites = |it: &Change| {
                     it.token == change.token
@@ -259,66 +249,84 @@ impl Runner {
                     })
                 };
                 matches!(change.effect, Effect::Set(..) | Effect::Add(_))
-                    && (id != last_id && last.changes.iter().any(overwrites)
+                    && (id != last_id && last.iter().any(overwrites)
                         || change.get_column().is_some_and(is_unchanged))
             };
-            let changes = &self.ledger.find_write(id).unwrap().changes;
-            let is_insert = changes.iter().any(|change| change.effect == Effect::Insert);
-            let is_overwritten = !is_insert && changes.iter().any(is_overwritten);
+            let changes = self.ledger.get_changes(id);
+            let is_overwritten = match changes.iter().find(|it| it.effect == Effect::Insert) {
+                Some(insert) => !rows.contains_key(&insert.token),
+                None => changes.iter().any(is_overwritten),
+            };
             self.ledger.events[id].is_optional |= is_overwritten;
         }
         Ok(())
     }
 
+    /// Returns the uncommitted events of the current clone, with the rows before and after them.
+    pub fn read_uncommitted(&self) -> Result<Batch, String> {
+        let mut batch = self.get_user().uncommitted.clone();
+        batch.snapshots.extend([self.read_head()?.rows, self.get_user().current.rows.clone()]);
+        Ok(batch)
+    }
+
+    pub fn add_commit(&mut self, commit: CommitId, mut batch: Batch) {
+        let parents = self.get_user().clone.describe_commit(&commit.to_string()).unwrap().parents;
+        batch.commit_ids = [vec![commit], parents].concat();
+        for &id in &batch.events {
+            self.ledger.events[id].commit = Some(self.commits.len());
+        }
+        self.log("commit", format_args!("{} is {commit:.12}", self.commits.len()));
+        self.commits.push(batch);
+    }
+
     pub fn commit(&mut self) -> Result<(), String> {
+        let batch = self.read_uncommitted()?;
         let commit = self.get_user().clone.commit("edit").map_err(format_error)?;
-        let (user, index) = (&mut self.users[self.user_index], self.commits.len());
-        for id in user.uncommitted.clone() {
-            user.uncommitted.remove(&id);
-            let seen = &user.current.events - &user.uncommitted;
-            let is_write = |it: &EventId| *it != id && self.ledger.find_write(*it).is_some();
-            let seen = seen.into_iter().filter(is_write).collect_vec();
-            let event = &mut self.ledger.events[id];
+        let user = &mut self.users[self.user_index];
+        user.uncommitted = Batch::default();
+        let mut seen = &user.current.events - &batch.events;
+        for &id in &batch.events {
             // The commit also supersedes the writes that were pulled after the edit.
-            event.seen.extend(seen);
-            event.commit = commit.map(|_| index);
+            let is_write = |it: &&EventId| !self.ledger.get_changes(**it).is_empty();
+            let writes = seen.iter().filter(is_write).copied().collect_vec();
+            self.ledger.events[id].seen.extend(writes);
+            seen.insert(id);
         }
         if let Some(commit) = commit {
-            self.commits.push(commit);
-            self.log("commit", index);
+            self.add_commit(commit, batch);
         }
         Ok(())
     }
 
     /// Reverts the commit that has the event `target`, and returns whether that made a commit.
     fn revert_commit(&mut self, target: EventId) -> Result<bool, String> {
-        let is_known = self.get_user().current.events.contains(&target);
-        let Some(index) = self.ledger.events[target].commit.filter(|_| is_known) else {
+        let known = self.get_user().current.events.clone();
+        let Some(index) = self.ledger.events[target].commit.filter(|_| known.contains(&target))
+        else {
             return Ok(false);
         };
-        let revision = self.commits[index].to_string();
-        let commit = match self.run_refusable(|clone| clone.revert(&revision))? {
-            Ok(commit) => commit,
+        let revision = self.commits[index].commit_ids[0].to_string();
+        let report = match self.run_refusable(|clone| clone.revert_with_report(&revision))? {
+            Ok(report) => report,
             Err(error) => {
                 self.log("refused revert", format_args!("of commit {index}: {error}"));
                 return Ok(false);
             }
         };
-        let (known, number) =
-            (self.get_user().current.events.clone(), commit.map(|_| self.commits.len()));
-        let targets = self.ledger.events.iter().positions(|it| it.commit == Some(index));
-        for target in targets.collect_vec() {
-            let id = self.add_event(Action::Revert(target));
-            self.ledger.events[id].commit = number;
-        }
-        self.log("revert", format_args!("of commit {index} as {number:?}"));
-        self.commits.extend(commit);
+        self.log("revert", format_args!("of commit {index}{}", format_listing(&report.writes)));
+        let skipped = &report.writes.skipped;
+        let skipped = find_listed_changes(&self.ledger, skipped, &self.commits, &Batch::default());
+        let revert = create_revert(&self.ledger, &self.commits[index], &known, &skipped)?;
+        let id = self.add_event(Action::Revert(revert));
         self.check_user()?;
-        if commit.is_none() {
+        match report.commit {
+            Some(commit) => {
+                self.add_commit(commit, Batch { events: [id].into(), ..Batch::default() })
+            }
             // The writes were not in effect, as the check has shown, and nothing was recorded.
-            self.get_user_mut().current.events = known;
+            None => self.get_user_mut().current.events = known,
         }
-        Ok(commit.is_some())
+        Ok(report.commit.is_some())
     }
 
     /// Runs a command that may be refused with `conflict`, and must then have changed nothing.
@@ -410,24 +418,23 @@ impl Runner {
     /// cannot be reverted, that must restore `initial_rows`.
     fn revert_all(&mut self, initial_rows: &Snapshot) -> Result<(), String> {
         self.transcript.push(format!("reverts, clone {}", self.user_index));
-        let mut has_progress = true;
+        let (mut has_progress, mut is_first_round) = (true, true);
         while std::mem::take(&mut has_progress) {
             let mut tried_commits = BTreeSet::new();
             for id in (1..self.ledger.events.len()).rev() {
                 let (event, known) = (&self.ledger.events[id], &self.get_user().current.events);
-                let is_reverted = |it: &EventId| {
-                    matches!(self.ledger.events[*it].action, Action::Revert(target) if target == id)
-                        && self.ledger.get_status(*it, known) == Status::Required
-                };
-                if matches!(event.action, Action::Write(_))
-                    && !known.iter().any(is_reverted)
+                let is_in_effect =
+                    |index| self.ledger.get_status((id, index), known) != Status::Discarded;
+                if ((0..self.ledger.get_changes(id).len()).any(is_in_effect) || is_first_round)
+                    && matches!(event.action, Action::Write(_))
                     && tried_commits.insert(event.commit)
                 {
                     has_progress |= self.revert_commit(id)?;
                 }
             }
+            is_first_round = false;
         }
-        if !self.ledger.events.iter().any(|it| matches!(it.action, Action::Decision(_))) {
+        if !self.ledger.events.iter().any(|it| matches!(it.action, Action::Resolution(_))) {
             self.log("complete revert", "");
             if self.get_user().current.rows != *initial_rows {
                 return Err("property 5, rows that differ from the initial ones: see below".into());

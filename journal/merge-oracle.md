@@ -41,7 +41,7 @@ The first run had the guard and the choice loop, but no renumbering. 245 of 1,00
 | A side could not win | 169 | The amendment of a reinsert lost its kind |
 | A missed conflict of a reference | 37 | A child passed to a row that was reinserted within one commit |
 | An invalid commit | 10 | The amendment of a bulk swap counted as a write of a key column |
-| A choice discarded a write of the winner, or gave other rows | 3 | Commits that a clone had pulled after its last commit counted as the other side's |
+| A choice discarded a write of the winner, or gave other rows | 2 | Commits that a clone had pulled after its last commit counted as the other side's |
 | A write passed to another ranked copy | 6 | Copies without lineage |
 
 Later ranges found a renumbered insert that a choice discarded without listing it, an increment that was lost when a choice retracted the late delete that had hidden it, and

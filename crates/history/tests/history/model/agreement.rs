@@ -50,7 +50,9 @@ impl World {
     ) -> Option<&'static str> {
         let has_migration = |migration| self.oracle.migrations.contains(&migration);
         if !conflict.consequences.is_empty()
-            && (has_migration(Migration::Cleanup) || has_migration(Migration::Ranking))
+            && [Migration::Cleanup, Migration::Ranking, Migration::Keep]
+                .into_iter()
+                .any(has_migration)
         {
             // The engine compares the rows before and after each merge, and not with those of the publication.
             return Some("a row that a migration drops");

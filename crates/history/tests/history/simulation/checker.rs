@@ -192,6 +192,24 @@ impl Checker {
                     result.conflicts,
                     expected.conflicts
                 );
+                let version = result.conflicts[0].version;
+                let Some(branch) = result.branch.as_ref().filter(|_| expected.version == version.0)
+                else {
+                    return;
+                };
+                let merged = self.read_rows(&self.history.get_head_at(branch, version).unwrap());
+                let named = result
+                    .conflicts
+                    .iter()
+                    .flat_map(|it| &it.rows)
+                    .map(|row| self.get_row_name(version, row));
+                let named = BTreeSet::from_iter(named);
+                for (name, cells) in expected.rows.iter().filter(|(name, _)| !named.contains(name))
+                {
+                    let is_merged =
+                        cells.iter().all(|(column, value)| merged[name][column] == *value);
+                    assert!(is_merged, "row {name:?} is {:?}, expected {cells:?}", merged[name]);
+                }
             }
         }
     }
@@ -207,10 +225,27 @@ impl Checker {
         conflicts
             .iter()
             .for_each(|it| self.count_event(&format!("conflict: {}", it.kind.as_str())));
-        if !expected.conflicts.is_empty() && expected.version <= version {
-            return expected.version == version;
+        let is_extra =
+            |it: &Conflict| self.is_guarded(it, commits) || self.is_redirected(it, commits);
+        if expected.conflicts.is_empty() || expected.version > version {
+            return conflicts.iter().all(is_extra);
         }
-        conflicts.iter().all(|it| self.is_guarded(it, commits) || self.is_redirected(it, commits))
+        let list_rows = |it: &Conflict| {
+            BTreeSet::from_iter(it.rows.iter().map(|row| self.get_row_name(it.version, row)))
+        };
+        let is_match = |actual: &Conflict, expected: &oracle::Conflict| {
+            expected.rows.is_empty() || !expected.rows.is_disjoint(&list_rows(actual))
+        };
+        // A conflict that only the engine has can hide the constraints of its version.
+        expected.version == version
+            && conflicts.iter().all(|it| {
+                expected.conflicts.iter().any(|other| is_match(it, other)) || is_extra(it)
+            })
+            && (conflicts.iter().any(is_extra)
+                || expected
+                    .conflicts
+                    .iter()
+                    .all(|it| conflicts.iter().any(|actual| is_match(actual, it))))
     }
 
     /// Returns whether a late commit has given a key that `conflict` writes or refers to to another row.

@@ -356,7 +356,7 @@ impl Replica {
                 incoming_side: incoming.side,
                 // A pull is resolved with only what the remote knows of it.
                 incoming_branch: (incoming.side == Side::Theirs).then_some(incoming.branch),
-                is_unattended: false,
+                is_unattended: random.random_bool(0.5),
             };
             super::trace!("  {winner:?} wins");
             let resolved =

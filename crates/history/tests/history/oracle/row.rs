@@ -239,8 +239,9 @@ fn merge_counter(
         return Some(Value::Integer(sum + values.iter().map(to_integer).sum::<i64>()));
     }
     let base = base.map_or(0, to_integer);
+    // A row that replaces its base row does not receive the late changes of that row.
     let base_changes =
-        resets.iter().map(|reset| base - reset.get_observed_value(column).map_or(0, to_integer));
+        resets.iter().map(|reset| if reset.observed_base.is_some() { 0 } else { base });
     Some(Value::Integer(
         sum + base_changes.min_by_key(|change| (change.abs(), *change)).unwrap_or(base),
     ))

@@ -130,12 +130,6 @@ fn decode_pseudocolumns(
 }
 
 impl RowWrite {
-    /// Returns whether this is the insert of a key update. A commit of format version 2 does not tell.
-    pub(crate) fn is_moved_insert(&self) -> bool {
-        self.relative_columns.contains(&ReadColumns::FORMER_KEY)
-            || (self.kind == WriteKind::KeyUpdate && self.metadata.is_some())
-    }
-
     /// Returns whether this is an update whose `ON DELETE` actions ran, as those of a `REPLACE` do.
     pub(crate) fn is_replacement(&self) -> bool {
         matches!(self.kind, WriteKind::Replacement | WriteKind::Reinsert)

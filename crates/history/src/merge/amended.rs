@@ -26,12 +26,9 @@ pub(crate) struct AmendedWrite {
     pub target: Stamp,
     /// The updated column, or `None` for an insert or a delete.
     pub column: Option<ColumnId>,
-    /// Whether this is a cell of an update by which another row took the key. The key then identifies
-    /// a different row with and without the write.
+    /// Whether this is a cell of an update by which another row took the key. Format version 3 amended
+    /// such a write by cell, although it is one write of the key.
     pub is_key_reuse: bool,
-    /// Whether this is the undone insert of a key update, or its delete, which may have been restored
-    /// since. Whoever had it with another status then had another row under the key, or none.
-    is_undone_move: bool,
     /// In position order.
     amendments: Vec<(Stamp, AmendmentKind)>,
 }
@@ -90,10 +87,6 @@ impl AmendedWrite {
     pub fn select_amendments(&self, has_seen: impl Fn(&Stamp) -> bool) -> Self {
         let amendments = self.amendments.iter().filter(|it| has_seen(&it.0)).cloned().collect();
         Self { target: self.target.clone(), amendments, ..*self }
-    }
-
-    pub fn remove_amendments_after(&mut self, position: u64) {
-        self.amendments.retain(|(stamp, _)| stamp.position <= position);
     }
 
     pub fn get_newest_amendment(&self) -> Option<&Stamp> {
@@ -158,13 +151,7 @@ impl AmendmentReader<'_> {
             if let Some(target) = self.reader.find_commit_near(&id, amendments[0].0.position)?
                 && target.id == id
             {
-                writes.push(AmendedWrite {
-                    target,
-                    column,
-                    is_key_reuse: false,
-                    is_undone_move: false,
-                    amendments,
-                });
+                writes.push(AmendedWrite { target, column, is_key_reuse: false, amendments });
             }
         }
         // Earlier amendments of the same writes lie between their targets and `first_position`, or were skipped.
@@ -185,12 +172,8 @@ impl AmendmentReader<'_> {
 
     fn mark_key_updates(&self, writes: &mut [AmendedWrite]) -> Result<()> {
         let Self { reader, version, table, key } = *self;
-        let is_candidate = |write: &AmendedWrite| {
-            write.column.is_some()
-                || write.amendments.iter().any(|it| it.1 == AmendmentKind::Retract)
-        };
-        let candidates = writes.iter().filter(|write| is_candidate(write));
-        let targets: BTreeSet<_> = candidates.map(|write| write.target.position).collect();
+        let cells = writes.iter().filter(|write| write.column.is_some());
+        let targets: BTreeSet<_> = cells.map(|write| write.target.position).collect();
         let Some(&first_position) = targets.first() else { return Ok(()) };
         let filter = WriteFilter {
             includes_overwrites: false,
@@ -198,30 +181,17 @@ impl AmendmentReader<'_> {
             is_included: &|position, _| targets.contains(&position),
             ..WriteFilter::from_position(first_position)
         };
-        // The writes that took a row from the key, and those that brought one to it. Format version 2
-        // did not mark the latter, so its writes merge as they did.
-        let (mut departures, mut arrivals) = (BTreeSet::new(), BTreeSet::new());
+        let mut departures = BTreeSet::new();
         for (stamp, write) in reader.list_row_writes(version, table, key, filter)? {
             departures.extend((write.kind == WriteKind::FormerKey).then_some(stamp.position));
-            arrivals.extend(write.is_moved_insert().then_some(stamp.position));
         }
         for (stamp, write) in
             reader.list_bulk_writes(version, table.id, first_position, filter.skipped)?
         {
-            if write.is_key_update(reader.nodes, key)? {
-                departures.insert(stamp.position);
-                let is_insert = !write.before.contains_key(reader.nodes, key)?;
-                arrivals.extend(is_insert.then_some(stamp.position));
-            }
+            departures.extend(write.is_key_update(reader.nodes, key)?.then_some(stamp.position));
         }
-        for write in writes.iter_mut().filter(|write| is_candidate(write)) {
-            match write.column {
-                Some(_) => write.is_key_reuse = departures.contains(&write.target.position),
-                None if arrivals.contains(&write.target.position) => {
-                    write.is_undone_move = write.get_status() != WriteStatus::Live
-                }
-                None => write.is_undone_move = departures.contains(&write.target.position),
-            }
+        for write in writes.iter_mut().filter(|write| write.column.is_some()) {
+            write.is_key_reuse = departures.contains(&write.target.position);
         }
         Ok(())
     }

@@ -1,12 +1,12 @@
 //! Reads the writes to one key at several versions.
 //!
 //! A cell inherits writes only through rows that exist. A delete leaves no row to inherit from, and
-//! a row can consist of its key alone. So the rules on existence follow the key instead, back to the
-//! last migration that changed the keys of its table.
+//! a row can consist of its key alone. So this follows the key instead, back to the last migration
+//! that changed the keys of its table.
 
 use std::ops::RangeInclusive;
 
-use anabranch_table::{ColumnId, RowId, SchemaVersion};
+use anabranch_table::{RowId, SchemaVersion};
 
 use super::amended::AmendedWrite;
 use super::cell::DecodedWrite;
@@ -17,19 +17,13 @@ use crate::base_view::LineageView;
 use crate::history::get_table;
 use crate::stamp::Stamp;
 
-pub(crate) type VersionedWrite = (SchemaVersion, DecodedWrite);
-
 /// The inserts and deletes of one key, and the updates of its copied cells. A large value that a later
 /// update has superseded may read as NULL.
 #[derive(Default)]
 pub(crate) struct KeyWrites {
     /// The writes that are not retracted. Newer versions are first, and each is in position order.
-    writes: Vec<VersionedWrite>,
+    writes: Vec<DecodedWrite>,
     pub amended: Vec<AmendedWrite>,
-    /// The columns that every migration since the oldest of the versions copies.
-    pub copied_columns: Vec<ColumnId>,
-    /// The updates that write none of `copied_columns`.
-    pub uncopied_updates: Vec<VersionedWrite>,
     /// The commits with a provisional insert. The other fields have no provisional write.
     pub provisional_inserts: Vec<Stamp>,
 }
@@ -45,9 +39,9 @@ impl KeyWrites {
         first_position: u64,
     ) -> Result<Self> {
         let (WriteReader { history, branch, .. }, mut result) = (reader, Self::default());
-        let (schema, copied) =
-            (history.get_schema(branch, row_version)?, &mut result.copied_columns);
-        copied.extend(get_table(&schema, row.table)?.columns.iter().map(|column| column.id));
+        let schema = history.get_schema(branch, row_version)?;
+        let mut copied =
+            Vec::from_iter(get_table(&schema, row.table)?.columns.iter().map(|it| it.id));
         for version in (versions.start().0..=row_version.0).rev().map(SchemaVersion) {
             let record = history.get_record(branch, version)?;
             let Some(table) = record.schema.get_table(row.table) else { break };
@@ -61,12 +55,9 @@ impl KeyWrites {
                 let provisional = writes.extract_if(.., |it| it.is_provisional());
                 let inserts = provisional.filter(|it| it.get_inserted_row().is_some());
                 result.provisional_inserts.extend(inserts.map(|it| it.stamp));
-                let uncopied = writes.extract_if(.., |it| {
-                    it.is_update() && !copied.iter().any(|&id| it.is_writing(id))
-                });
-                result.uncopied_updates.extend(uncopied.map(|write| (version, write)));
+                writes.retain(|it| !it.is_update() || copied.iter().any(|&id| it.is_writing(id)));
                 amended.retain(|it| it.column.is_none_or(|column| copied.contains(&column)));
-                result.writes.extend(writes.into_iter().map(|write| (version, write)));
+                result.writes.extend(writes);
                 result.amended.extend(amended);
             }
             if version == *versions.start() || !record.lineage_map.is_identity(row.table) {
@@ -89,6 +80,6 @@ impl KeyWrites {
     }
 
     pub fn list_writes(&self) -> impl Iterator<Item = &DecodedWrite> {
-        self.writes.iter().map(|(_, write)| write)
+        self.writes.iter()
     }
 }

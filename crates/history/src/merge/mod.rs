@@ -3,7 +3,8 @@
 //! The result is a function of the set of commits. Versions are processed oldest first. The
 //! commits written at a version merge into its head; the head's changes pass through the next
 //! migration into that version's base, where they meet its commits as concurrent writes; and so on.
-//! The first version that has conflicts ends the merge.
+//! The first version that has conflicts ends the merge. `evaluation` computes each row, and `guard`
+//! decides whether its writes may meet.
 
 mod amended;
 mod cell;

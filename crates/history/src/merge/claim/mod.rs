@@ -86,8 +86,6 @@ fn check_row(
     let filter = WriteFilter { is_included, ..WriteFilter::from_position(prefix) };
     let mut unseen = rows.get_writes().select_all(rows.version, table, &row.key, filter)?;
     let mut amended = list_amended_writes(rows.reader, rows.version, table, &row.key, prefix)?;
-    // A separating commit follows the claim, so it has changed nothing that the claim read.
-    amended.iter_mut().for_each(|write| write.remove_amendments_after(claim.position));
     remove_retracted(&mut unseen, &amended, |_| true);
     let is_stale = |write: &AmendedWrite| write.is_stale_in_view(|stamp| claim.includes(stamp));
     amended.retain(is_stale);

@@ -111,7 +111,7 @@ pub(crate) struct Redirect {
     /// `None` if the keys of the table are too many to list.
     pub key: Option<RedirectedKey>,
     pub scope: RedirectScope,
-    /// The rows of older versions whose writes in the entry caused it.
+    /// The rows of older versions whose writes in the entry caused it. It is empty if those are unknown.
     pub causes: Vec<(SchemaVersion, RowId)>,
 }
 

@@ -515,7 +515,7 @@ impl Merger<'_> {
             }
         }
         if let Some(base) = &mut base {
-            limit_redirects(self.history, self.entry, version, &mut base.redirects)?;
+            limit_redirects(self.history, &mut base.redirects);
         }
         let root_hash = head.get_root_hash();
         self.output.get_state_mut(version)?.head = head.tables;

@@ -4,27 +4,31 @@
 //! since a clone that lacks the older version cannot compute them. Like the check of consequences,
 //! this decides only whether commits are accepted.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use anabranch_table::{ColumnId, ForeignKey, Key, RowId, TableSchema, Value};
 use itertools::Itertools;
 
+use super::amended::WriteStatus;
 use super::cell::DecodedWrite;
 use super::consequence::is_same_key;
-use super::guard::PossibleSources;
+use super::guard::{PossibleSources, SourceChange};
 use super::write_check::WriteCheck;
 use super::writes::WriteReader;
 use crate::base_view::BaseView;
 use crate::effect::{Redirect, RedirectScope};
 use crate::history::get_table;
 use crate::stamp::find_heads;
-use crate::{Conflict, ConflictKind, Result, WriteTarget};
+use crate::{AmendmentKind, Conflict, ConflictKind, Result, WriteTarget};
 
 /// A redirect, and the positions of the entry that made it.
 #[derive(Clone, Copy)]
 struct PlacedRedirect<'a> {
     redirect: &'a Redirect,
     positions: &'a Range<u64>,
+    /// The changes that the entry made to the inputs of migrations, once they have been read.
+    input_changes: &'a OnceCell<Vec<SourceChange>>,
 }
 
 impl WriteCheck<'_> {
@@ -33,21 +37,44 @@ impl WriteCheck<'_> {
     pub fn find_redirect_conflicts(&self, redirects: &[Redirect]) -> Result<Vec<Conflict>> {
         let mut conflicts = Vec::new();
         let positions = &(self.entry.first_position..self.entry.get_end_position());
+        let input_changes = &OnceCell::new();
         // A write to a row that is absent has an existence conflict.
         for redirect in redirects.iter().filter(|it| it.scope != RedirectScope::Removed) {
-            self.check_redirect(PlacedRedirect { redirect, positions }, &mut conflicts)?;
+            self.check_redirect(
+                PlacedRedirect { redirect, positions, input_changes },
+                &mut conflicts,
+            )?;
         }
-        if let Some(prefix) = self.find_unseen_position() {
+        if let Some(prefix) =
+            self.find_unseen_position().into_iter().chain(self.find_restored_position()?).min()
+        {
             for (positions, redirects) in
                 &self.rows.reader.list_redirects(self.rows.version, prefix)?
             {
+                let input_changes = &OnceCell::new();
                 for redirect in redirects {
-                    self.check_redirect(PlacedRedirect { redirect, positions }, &mut conflicts)?;
+                    self.check_redirect(
+                        PlacedRedirect { redirect, positions, input_changes },
+                        &mut conflicts,
+                    )?;
                 }
             }
             self.check_possible_sources(prefix, &mut conflicts)?;
         }
         Ok(conflicts.into_iter().unique_by(|it| it.rows[0].clone()).collect())
+    }
+
+    /// Like [`Self::find_unseen_position`], for the authors of the writes that incoming commits restore.
+    fn find_restored_position(&self) -> Result<Option<u64>> {
+        let (amendments, mut prefixes) =
+            (self.entry.commits.iter().flat_map(|it| &it.commit.amendments), Vec::new());
+        for amendment in amendments.filter(|it| {
+            it.kind == AmendmentKind::Restore && it.writes.version == self.rows.version
+        }) {
+            let target = self.rows.reader.find_commit_near(&amendment.target, u64::MAX)?;
+            prefixes.extend(target.map(|it| it.ancestors.get_prefix()));
+        }
+        Ok(prefixes.into_iter().min().filter(|&prefix| prefix < self.rows.older_write_end_position))
     }
 
     /// Checks the incoming writes and references to copies without lineage, where no redirect can.
@@ -152,7 +179,8 @@ impl WriteCheck<'_> {
         Ok(())
     }
 
-    /// Returns the newest writes to a row, or those that give it its `reference`.
+    /// Returns the newest writes to a row that are made or restored at `first_position` or later, or those
+    /// that give it its `reference`.
     fn list_heads(
         &self,
         table: &TableSchema,
@@ -160,13 +188,20 @@ impl WriteCheck<'_> {
         reference: Option<&ForeignKey>,
         first_position: u64,
     ) -> Result<Vec<DecodedWrite>> {
-        let (mut writes, _) = self.rows.get_writes().list_live(
-            self.rows.version,
-            table,
-            key,
-            first_position,
-            |_| true,
-        )?;
+        let read_writes = |position| {
+            self.rows.get_writes().list_live(self.rows.version, table, key, position, |_| true)
+        };
+        let (mut writes, mut restored) = read_writes(first_position)?;
+        restored.retain(|it| {
+            it.has_changed_since(first_position) && it.get_status() != WriteStatus::Retracted
+        });
+        if let Some(position) = restored.iter().map(|it| it.target.position).min() {
+            writes = read_writes(position)?.0;
+            writes.retain(|write| {
+                write.stamp.position >= first_position
+                    || restored.iter().any(|it| it.target == write.stamp)
+            });
+        }
         writes.retain(|write| {
             reference.is_none_or(|key| key.columns.iter().any(|&it| write.is_writing(it)))
         });
@@ -192,6 +227,16 @@ impl WriteCheck<'_> {
     /// Returns whether the author of `write` lacked a cause of `placed` that still stands.
     fn is_concurrent(&self, placed: PlacedRedirect, write: &DecodedWrite) -> Result<bool> {
         let WriteReader { history, branch, .. } = self.rows.get_writes();
+        if placed.redirect.causes.is_empty() {
+            let changes = match placed.input_changes.get() {
+                Some(changes) => changes,
+                None => {
+                    let changes = self.list_input_changes(placed.positions)?;
+                    placed.input_changes.get_or_init(|| changes)
+                }
+            };
+            return Ok(self.find_unseen_change(changes.iter(), &write.stamp)?.is_some());
+        }
         let first_position = placed.positions.start.max(write.stamp.ancestors.get_prefix());
         for (version, row) in &placed.redirect.causes {
             let schema = history.get_schema(branch, *version)?;

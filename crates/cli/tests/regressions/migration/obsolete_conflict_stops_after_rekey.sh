@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# If both sides have deleted a row, an earlier update of it is no conflict, also across a REKEY.
+# An update conflicts with a late delete although a newer version has deleted the row too, and the row stays deleted if the update wins.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO issues VALUES (1, 'old')" a b
 commit_sql b "DELETE FROM issues"
@@ -10,4 +10,7 @@ else
   publish_migration a "ALTER TABLE issues REKEY uid FROM (id)"
 fi
 push_sql a "DELETE FROM issues"
-assert_one_of "$(deliver_commits b): $(query_remote "SELECT count(*) FROM issues")" "ok: 0"
+run_command b migrate
+require_stop b "existence issues 1"
+require_discards b "issues 1" sync --on-conflict theirs
+assert_one_of "$(query_remote "SELECT count(*) FROM issues")" 0

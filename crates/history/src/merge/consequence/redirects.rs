@@ -22,7 +22,7 @@ use crate::merge::key_writes::KeyWrites;
 use crate::merge::writes::WriteReader;
 use crate::record::BULK_BYTE_COUNT;
 use crate::timeline::TimelineReader;
-use crate::{Branch, Entry, History, Result, TableWrites};
+use crate::{Branch, Entry, History, Result};
 
 /// A merge lists at most this many times the rows of the largest write that is not a bulk write.
 const LISTED_ROW_FACTOR: usize = 10;
@@ -75,12 +75,6 @@ impl RedirectFinder<'_> {
         {
             redirects.push(Redirect { table, key: None, scope, causes: Vec::new() });
         }
-        if redirects.iter().any(|redirect| redirect.causes.is_empty()) {
-            let causes = list_first_late_rows(history, self.entry, version)?;
-            let indirect = redirects.iter_mut().filter(|redirect| redirect.causes.is_empty());
-            indirect.for_each(|redirect| redirect.causes.clone_from(&causes));
-        }
-
         Ok(redirects)
     }
 
@@ -549,45 +543,14 @@ impl RedirectFinder<'_> {
     }
 }
 
-/// Replaces `redirects` of `version` by one for each table, if they are too many for `entry` to list.
-pub(in crate::merge) fn limit_redirects(
-    history: &History,
-    entry: &Entry,
-    version: SchemaVersion,
-    redirects: &mut Vec<Redirect>,
-) -> Result<()> {
+/// Replaces `redirects` by one for each table, if they are too many for an entry to list.
+pub(in crate::merge) fn limit_redirects(history: &History, redirects: &mut Vec<Redirect>) {
     if redirects.len() > history.bulk_row_count || encode(redirects).len() > BULK_BYTE_COUNT {
         let scopes = redirects.drain(..).map(|it| (it.table, it.scope)).into_grouping_map().max();
-        let causes = list_first_late_rows(history, entry, version)?;
         for (table, scope) in scopes.into_iter().sorted() {
-            redirects.push(Redirect { table, key: None, scope, causes: causes.clone() });
+            redirects.push(Redirect { table, key: None, scope, causes: Vec::new() });
         }
     }
-    Ok(())
-}
-
-/// Returns one row that each commit of `entry` writes before `version`. They stand for
-/// the causes of a redirect that no write to the row's own sources explains.
-fn list_first_late_rows(
-    history: &History,
-    entry: &Entry,
-    version: SchemaVersion,
-) -> Result<Vec<VersionedRow>> {
-    let mut rows = BTreeSet::new();
-    for accepted in &entry.commits {
-        let mut changesets = accepted.commit.list_affected_changesets();
-        let Some(changeset) = changesets.find(|it| it.version < version) else { continue };
-        let Some((table, writes)) = changeset.tables.first() else { continue };
-        let key = match writes {
-            TableWrites::Rows(writes) => writes.first().map(|write| write.key.clone()),
-            TableWrites::Bulk(write) => {
-                let mut differences = write.before.diff(history.get_nodes(), &write.after);
-                differences.next().transpose()?.map(|difference| Key(difference.key))
-            }
-        };
-        rows.extend(key.map(|key| (changeset.version, RowId { table: *table, key })));
-    }
-    Ok(Vec::from_iter(rows))
 }
 
 /// Returns whether `position` is the name or the path of a member of a JSON object in `cells`.

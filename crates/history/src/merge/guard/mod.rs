@@ -21,7 +21,7 @@ mod window;
 
 pub(super) use self::affected_keys::AffectedKeys;
 pub(super) use self::key_check::{DELETE_REASON, RowFindings};
-pub(super) use self::possible_sources::PossibleSources;
+pub(super) use self::possible_sources::{PossibleSources, SourceChange};
 pub(crate) use self::target_history::KeyHistory;
 pub(crate) use self::target_history::TargetHistory;
 pub(super) use self::window::{ReadExtent, find_least_prefix};

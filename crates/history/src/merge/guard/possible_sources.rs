@@ -2,12 +2,15 @@
 //!
 //! A redirect compares the bases before and after one entry. So there is none for a commit that precedes
 //! the upgrade, and it says nothing about an author whose own late commits were not in the earlier base.
-//! In those cases, any unseen change of a possible source conflicts.
+//! Nor does it outlast the discarding of its cause. In those cases, any unseen change of a possible source conflicts.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
+use std::ops::Range;
+
 use anabranch_migrate::UntracedSources;
 use anabranch_table::{ColumnId, RowId, SchemaVersion, TableId, TableSchema, Value};
+use itertools::{Either, Itertools};
 
 use super::path::{Cells, PathReader};
 use super::retired_sources::RetiredSources;
@@ -15,13 +18,20 @@ use crate::history::get_table;
 use crate::merge::visit_entries;
 use crate::merge::write_check::WriteCheck;
 use crate::stamp::Stamp;
+use crate::timeline::SkippedCopies;
 use crate::{Entry, Result, RowDelta, RowWrite, TableWrites, WriteTarget};
 
+enum ChangedRows {
+    Listed(Cells),
+    /// A bulk write to a table of a version, with the columns that matter.
+    Bulk(SchemaVersion, TableId, Vec<ColumnId>, Box<TableWrites>),
+}
+
 /// A write or an amendment that may give a copy to another row.
-struct SourceChange {
+pub(in crate::merge) struct SourceChange {
     stamp: Stamp,
-    /// `None` for a bulk write.
-    cells: Option<Cells>,
+    is_amendment: bool,
+    rows: ChangedRows,
     /// The key values of the copies that it concerns, or `None` for all.
     key_values: Option<Vec<Value>>,
     /// The first position of its entry, if that entry has redirects for the copies.
@@ -42,9 +52,13 @@ impl<'a> PossibleSources<'a> {
     pub fn new(check: &'a WriteCheck<'a>, first_position: u64) -> Result<Self> {
         let (rows, mut sources) = (check.rows, BTreeMap::new());
         // An author's own late commit follows an unseen one only if the author's ancestors have a gap.
-        let has_gap = check.entry.commits.iter().any(|accepted| accepted.ancestors.is_sparse());
+        let may_lack_redirects = check.entry.commits.iter().any(|it| it.ancestors.is_sparse())
+            || !rows
+                .reader
+                .list_key_change_tables(first_position, &SkippedCopies::None)?
+                .is_empty();
         for version in (2..=rows.version.0).map(SchemaVersion) {
-            if has_gap || first_position <= rows.branch.get_first_position(version) {
+            if may_lack_redirects || first_position <= rows.branch.get_first_position(version) {
                 let plan = rows.history.get_plan(rows.branch, version)?;
                 let find_sources = |&table| {
                     Some(((version, table), plan.get_data_flow().find_untraced_sources(table)?))
@@ -108,24 +122,77 @@ impl<'a> PossibleSources<'a> {
             it.key_values.as_ref().is_none_or(|all| all.iter().any(|it| key.contains(it)))
         });
         let view = |stamp: &Stamp| author.includes(stamp);
+        let has_unseen_amendment = changes.clone().any(|it| it.is_amendment && !view(&it.stamp));
         let last_seen_position =
             changes.clone().filter(|it| view(&it.stamp)).map(|it| it.stamp.position).max();
-        let retired_sources = &RetiredSources::default();
+        let lacks_redirect =
+            |it: &&SourceChange| has_unseen_amendment || it.redirect_position <= last_seen_position;
+        check.find_unseen_change(changes.filter(lacks_redirect), author)
+    }
+}
+
+impl WriteCheck<'_> {
+    /// Returns the keys and cells of the first of `changes` that has another status for `author`.
+    pub(in crate::merge) fn find_unseen_change<'c>(
+        &self,
+        changes: impl Iterator<Item = &'c SourceChange>,
+        author: &Stamp,
+    ) -> Result<Option<Vec<WriteTarget>>> {
+        let (view, retired_sources) =
+            (|stamp: &Stamp| author.includes(stamp), &RetiredSources::default());
+        let (rows, paths) = (self.rows, PathReader::for_author(self.rows, retired_sources, author));
         for change in
-            changes.filter(|it| !view(&it.stamp) && it.redirect_position <= last_seen_position)
+            changes.filter(|it| !view(&it.stamp) && !self.are_acknowledged(&it.stamp, author))
         {
-            if check.are_acknowledged(&change.stamp, author) {
-                continue;
-            }
-            let Some(cells) = &change.cells else { return Ok(Some(Vec::new())) };
-            let mut writes =
-                PathReader::for_author(rows, retired_sources, author).list_writes(cells)?;
-            writes.retain(|write| write.differs_in(&view));
-            if !writes.is_empty() {
-                return Ok(Some(writes.into_iter().map(|write| write.target).collect()));
+            let schema;
+            let all_cells = match &change.rows {
+                ChangedRows::Listed(cells) => Either::Left([Ok(cells.clone())].into_iter()),
+                &ChangedRows::Bulk(version, table, ref columns, ref writes) => {
+                    schema = rows.history.get_schema(rows.branch, version)?;
+                    let deltas = writes.list_deltas(rows.reader.nodes, get_table(&schema, table)?);
+                    Either::Right(deltas.map_ok(move |(key, _)| Cells {
+                        version,
+                        row: RowId { table, key },
+                        columns: columns.clone(),
+                    }))
+                }
+            };
+            for cells in all_cells {
+                let mut writes = paths.list_writes(&cells?)?;
+                writes.retain(|write| write.differs_in(&view));
+                if !writes.is_empty() {
+                    return Ok(Some(writes.into_iter().map(|write| write.target).collect()));
+                }
             }
         }
         Ok(None)
+    }
+
+    /// Returns the changes that the entry at `positions` has made to what the migrations up to the
+    /// merged version read. Any of them can be the cause of a redirect that names none.
+    pub(in crate::merge) fn list_input_changes(
+        &self,
+        positions: &Range<u64>,
+    ) -> Result<Vec<SourceChange>> {
+        let (rows, mut sources) =
+            (self.rows, UntracedSources { is_ranked: true, ..UntracedSources::default() });
+        for version in (2..=rows.version.0).map(SchemaVersion) {
+            let plan = rows.history.get_plan(rows.branch, version)?;
+            let data_flow = plan.get_data_flow();
+            for table in
+                plan.previous_schema().tables.values().filter(|it| data_flow.is_input(it.id))
+            {
+                let columns = table.columns.iter().map(|column| column.id);
+                sources
+                    .tables
+                    .entry(table.id)
+                    .or_default()
+                    .extend(columns.filter(|&it| data_flow.is_reading_column(table.id, it)));
+            }
+        }
+        let mut changes = scan_changes(self, rows.version, &sources, positions.start)?;
+        changes.retain(|change| positions.contains(&change.stamp.position));
+        Ok(changes)
     }
 }
 
@@ -165,27 +232,36 @@ fn add_changes(
             commit.list_affected_changesets().enumerate().filter(|it| it.1.version < version)
         {
             let schema = rows.history.get_schema(rows.branch, changeset.version)?;
+            let is_amendment = index >= commit.changesets.len();
             // Unless rows are ranked, a key passes to another row only if some row loses it.
-            let includes_inserts = sources.is_ranked
-                || sources.key_columns.is_some()
-                || index >= commit.changesets.len();
+            let includes_inserts =
+                sources.is_ranked || sources.key_columns.is_some() || is_amendment;
             for (id, writes) in &changeset.tables {
                 let Some((selecting, table)) = sources.tables.get(id).zip(schema.get_table(*id))
                 else {
                     continue;
                 };
-                let mut add_change = |cells, key_values| {
+                let mut add_change = |changed_rows, key_values| {
                     rows.reader.budget.reserve(size_of::<SourceChange>())?;
                     changes.push(SourceChange {
                         stamp: stamp.clone(),
-                        cells,
+                        is_amendment,
+                        rows: changed_rows,
                         key_values,
                         redirect_position,
                     });
                     Result::<()>::Ok(())
                 };
                 let TableWrites::Rows(writes) = writes else {
-                    add_change(None, None)?;
+                    add_change(
+                        ChangedRows::Bulk(
+                            changeset.version,
+                            *id,
+                            selecting.clone(),
+                            Box::new(writes.clone()),
+                        ),
+                        None,
+                    )?;
                     continue;
                 };
                 for write in writes {
@@ -203,7 +279,10 @@ fn add_changes(
                             sources.key_columns.iter().any(|it| it.contains(&(*id, column)))
                         };
                         let values = list_values(table, write, is_key_column)?;
-                        add_change(Some(cells), sources.key_columns.as_ref().map(|_| values))?;
+                        add_change(
+                            ChangedRows::Listed(cells),
+                            sources.key_columns.as_ref().map(|_| values),
+                        )?;
                     }
                 }
             }

@@ -17,7 +17,7 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 - [Two equal resolutions insert their row twice under `KEEP`](bug-equal-resolutions-insert-twice.md)
 - [An insert conflicts with a late insert and delete of an identical row](bug-keep-insert-conflicts-with-late-deleted-insert.md)
 - [Two reinserts of an identical row become one if each has a child](bug-keep-reinserts-with-children-fuse.md)
-- [A late delete cannot win against a reinsert across a REKEY](bug-open-late-delete-cannot-win-against-reinsert.md)
+- [A late delete cannot win against a reinsert across a REKEY](bug-late-delete-cannot-win-against-reinsert.md)
 - [The switch to a migration that fills a local table holds the pushes of its branch](bug-local-step-holds-pushes.md)
 - [The memory of a pull grows with the unpushed commits](bug-open-long-backlog-memory.md)
 - [A repeated sync does not list the rows that `COLLAPSE` dropped](bug-lost-reply-hides-collapsed-row.md)
@@ -28,7 +28,7 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 - [`ours` is refused for a retired delete that followed a backfill](bug-open-ours-is-refused-for-delete-after-backfill.md)
 - [`ours` is refused for a winning `ON UPDATE CASCADE`](bug-ours-refused-for-repeated-cascade.md)
 - [`ours` cannot delete a row whose grandchild a resolution has restored](bug-ours-refused-for-restored-grandchild.md)
-- [Opposite resolutions in a clone and its copy lose both writes](bug-open-pull-of-copy-settles-inherited-commits.md)
+- [Opposite resolutions in a clone and its copy lose both writes](bug-pull-of-copy-settles-inherited-commits.md)
 - [A recovery can misidentify a branch](bug-recovery-misidentifies-branch.md)
 - [Open failures of the history simulation](bug-failures-of-generated-histories.md)
 - [The revert of an edit is lost after a concurrent separation](bug-revert-after-separation.md)

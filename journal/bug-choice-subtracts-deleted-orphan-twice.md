@@ -14,10 +14,7 @@ A late commit deleted the parent of a child that a migration had counted, and th
 
 ## Fix
 
-**Open again since the merge engine was replaced.** `ours` lists the child's insert and delete as discarded, but not the decrement, and the count is -1.
-A `revert` of the listed commit corrects it. The script is an expected failure.
-
-The former engine stopped with an `undone` conflict that names the counting table. `theirs` and a repeated delete of the parent give the right count.
+An unattended `ours` stops before it discards the delete of a row that a migration has read. `theirs` and a repeated delete of the parent give the right count.
 No commit records which decrement belongs to which delete, so a user who accepts the conflict has to correct the count.
 
 ## Attempts that failed

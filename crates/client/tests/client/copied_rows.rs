@@ -245,7 +245,7 @@ fn different_reinsert_does_not_take_a_child_that_restored_the_row() {
 }
 
 #[test]
-fn resolving_a_disputed_update_keeps_the_writes_that_merge_by_a_rule() {
+fn resolving_a_disputed_update_keeps_the_other_increments() {
     run_script(
         "b push UPDATE t SET total = total + 1, peak = 1
         a sync
@@ -260,6 +260,8 @@ fn resolving_a_disputed_update_keeps_the_writes_that_merge_by_a_rule() {
         b choose ours
         c sync => conflict
         c choose ours
+        @!1,2,3 remote SELECT total, peak FROM t => 14|0
+        @!1,2,3 c push UPDATE t SET peak = 4
         remote SELECT total, peak FROM t => 14|4",
     );
 }

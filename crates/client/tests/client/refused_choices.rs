@@ -1,8 +1,10 @@
 //! A choice is refused if it would discard more than its conflicts name, and the hint delivers the work.
 
-use itertools::iproduct;
+use anabranch_client::{ConflictPolicy, Side};
+use itertools::{Itertools, iproduct};
 
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
+use crate::support::{Remote, assert_converged};
 
 const SCHEMA: &str = "CREATE TABLE items (id INTEGER PRIMARY KEY, title TEXT, state TEXT,
       stock INTEGER DEFAULT 0 MERGE SUM, high INTEGER MERGE MAX, low INTEGER MERGE MIN,
@@ -13,30 +15,53 @@ const ROWS: &str = "INSERT INTO items VALUES
 const PARENTS: &str = "remote SELECT title FROM parts p JOIN items i ON item = i.id ORDER BY p.id";
 
 #[test]
-fn ours_does_not_delete_a_new_row_under_a_key_that_our_row_has_left() {
-    for (command, commit) in [("commit", ""), ("edit", "\nb commit")] {
-        let script = format!(
-            "a push INSERT INTO items (id, title) VALUES (7, 'theirs'); INSERT INTO parts VALUES (1, 7)
-             b commit INSERT INTO items (id, title) VALUES (7, 'ours'); INSERT INTO parts VALUES (2, 7)
-             b {command} UPDATE items SET id = 8 WHERE id = 7
-             b pull ours => conflict{commit}
-             b choose theirs
-             remote SELECT id, title FROM items WHERE id > 2 => 7|theirs, 8|ours"
+fn ours_lists_a_new_row_that_loses_a_key_which_our_row_has_left() {
+    let schema = [SCHEMA, "CREATE TABLE unrelated (id INTEGER PRIMARY KEY)"];
+    let children = ["; INSERT INTO parts VALUES (1, 7)", ""];
+    for (child, is_committed, migration_index) in iproduct!(children, [true, false], 0..4) {
+        let remote = Remote::start(&schema, ROWS);
+        let [a, b] = ["a", "b"].map(|name| remote.create_clone(name));
+        let migrate = |index| {
+            if index == migration_index {
+                remote.upgrade_to(2);
+                [&a, &b].iter().for_each(|clone| _ = clone.migrate_to(2));
+            }
+        };
+        let insert = format!("INSERT INTO items (id, title) VALUES (7, 'theirs'){child}");
+        let their_commit = a.commit_sql(&insert);
+        a.sync();
+        migrate(0);
+        b.commit_sql(
+            "INSERT INTO items (id, title) VALUES (7, 'ours'); INSERT INTO parts VALUES (2, 7)",
         );
-        run_scenario_with_migrations(SCHEMA, ROWS, &format!("{script}\n{PARENTS} => theirs, ours"));
-        let script = script.replace("; INSERT INTO parts VALUES (1, 7)", "");
-        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+        migrate(1);
+        b.run_sql("UPDATE items SET id = 8 WHERE id = 7");
+        if is_committed {
+            b.commit("Move").unwrap();
+        }
+        migrate(2);
+        let discarded = b.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap().writes.discarded;
+        assert!(discarded.iter().all(|write| write.commit == their_commit));
+        let tables = discarded.iter().map(|write| &write.table).join(", ");
+        assert_eq!(tables, if child.is_empty() { "items" } else { "items, parts" });
+        assert_eq!(b.query("SELECT id, title FROM items WHERE id > 2"), "8|ours");
+        b.commit_sql(&insert);
+        assert_converged(&remote, &[&b, &a]);
+        assert_eq!(a.query("SELECT id, title FROM items WHERE id > 2"), "7|theirs, 8|ours");
+        let parents = if child.is_empty() { "ours" } else { "theirs, ours" };
+        assert_eq!(a.query(&PARENTS.replace("remote ", "")), parents);
     }
 }
 
 #[test]
-fn ours_does_not_delete_the_successor_of_a_row_that_we_have_moved() {
+fn successor_of_a_row_that_we_have_moved_loses_with_its_key() {
     let script = "a push DELETE FROM items WHERE id = 1
          a push INSERT INTO items (id, title) VALUES (1, 'new')
          b commit UPDATE items SET id = 8 WHERE id = 1
-         b pull ours => conflict
-         b resolve UPDATE items SET id = 9 WHERE id = 1
-         b sync
+         b stop => existence: items 1
+         b choose ours
+         remote SELECT id, title FROM items => 2|two, 8|one
+         b push INSERT INTO items (id, title) VALUES (9, 'new')
          remote SELECT id, title FROM items => 2|two, 8|one, 9|new";
     run_scenario(SCHEMA, ROWS, script);
 }
@@ -63,7 +88,7 @@ fn ours_does_not_discard_the_other_cells_of_a_row_that_both_sides_have_moved() {
 }
 
 #[test]
-fn ours_wins_against_a_key_update_if_it_has_written_the_same_cells_or_deleted_the_row() {
+fn ours_wins_against_a_key_update_with_an_edit_once_that_is_listed() {
     let writes = [
         ("UPDATE items SET title = 'ours' WHERE id = 4", "2|two, 4|ours"),
         ("DELETE FROM items WHERE id = 4", "2|two"),
@@ -73,7 +98,9 @@ fn ours_wins_against_a_key_update_if_it_has_written_the_same_cells_or_deleted_th
             "a push UPDATE items SET id = 3, title = 'theirs' WHERE id = 1
              b {command} UPDATE items SET id = 4 WHERE id = 1
              b commit {write}
-             b choose ours
+             b stop ours => existence: items 1
+             b resolve ours
+             b sync
              remote SELECT id, title FROM items => {expected}"
         );
         run_scenario(SCHEMA, ROWS, &script);
@@ -93,7 +120,7 @@ fn ours_does_not_discard_a_cell_that_the_net_change_of_a_swap_omits() {
 }
 
 #[test]
-fn ours_against_a_key_update_follows_the_merge_rules_of_the_other_cells() {
+fn ours_against_a_key_update_stops_for_its_edit_of_a_cell_with_a_merge_rule() {
     for (column, prevailing, other) in [("high", 99, 20), ("low", 1, 5)] {
         let script = format!(
             "a push UPDATE items SET id = 3, {column} = {prevailing} WHERE id = 1
@@ -107,7 +134,9 @@ fn ours_against_a_key_update_follows_the_merge_rules_of_the_other_cells() {
         let script = format!(
             "a push UPDATE items SET id = 3, {column} = {other} WHERE id = 1
              b commit UPDATE items SET {column} = {prevailing} WHERE id = 1
-             b choose ours
+             b stop ours => existence: items 1
+             b resolve ours
+             b sync
              remote SELECT id, {column} FROM items => 1|{prevailing}, 2|10"
         );
         run_scenario(SCHEMA, ROWS, &script);
@@ -145,7 +174,9 @@ fn ours_deletes_a_row_whose_key_update_has_lost() {
          a commit UPDATE items SET id = 5, title = 'theirs' WHERE id = 1
          b commit DELETE FROM items WHERE id = 4
          a choose ours
-         b choose ours
+         b stop ours => existence: items 4
+         b resolve ours
+         b sync
          remote SELECT id FROM items => 2";
     run_scenario(SCHEMA, ROWS, script);
 }
@@ -165,25 +196,20 @@ fn child_merges_with_the_restoration_of_an_equal_key_update() {
 }
 
 #[test]
-fn choice_that_an_automatic_resolution_undoes_is_refused() {
+fn late_cascade_wins_against_a_child_although_its_row_was_inserted_again() {
     let schema = "CREATE TABLE projects (id INTEGER PRIMARY KEY);
         CREATE TABLE issues (id INTEGER PRIMARY KEY,
           project INTEGER REFERENCES projects ON DELETE CASCADE, title TEXT);
         CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE)";
     let rows = "INSERT INTO projects VALUES (1); INSERT INTO issues VALUES (2, 1, 'old')";
-    for (resolution, expected) in [("theirs", "old|1|1"), ("DELETE FROM issues", "new|0|0")] {
+    for (side, expected) in [("theirs", "old|1|1"), ("ours", "new|0|0")] {
         let script = format!(
             "a push INSERT INTO comments VALUES (1, 2)
              b commit DELETE FROM projects
              all migrate
              b commit INSERT INTO issues (id, title) VALUES (2, 'new')
-             b choose ours => conflict
-             b resolve ours => conflict
-             b resolve ours issues => conflict
-             b conflicts => foreign_key
-             b SELECT title FROM issues => new
-             b resolve {resolution}
-             b sync
+             b stop => foreign_key: comments 1, issues 2
+             b choose {side}
              remote SELECT title, (SELECT count(*) FROM projects), (SELECT count(*) FROM comments) \
                FROM issues => {expected}"
         );

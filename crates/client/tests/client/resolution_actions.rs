@@ -1,4 +1,4 @@
-//! A resolution undoes exactly the foreign key actions of a losing write, and applies those of a winning one.
+//! A resolution discards a losing write together with its foreign key actions, and runs no action itself.
 
 use itertools::iproduct;
 
@@ -81,7 +81,7 @@ fn losing_replace_of_an_sql_resolution_restores_its_children() {
 }
 
 #[test]
-fn restored_child_does_not_restore_a_parent_that_was_deleted_after_a_rekey() {
+fn restored_child_needs_a_choice_for_a_parent_that_was_deleted_after_a_rekey() {
     for (first, second, side) in [("a", "b", "ours"), ("b", "a", "theirs")] {
         let script = format!(
             "a commit DELETE FROM issues WHERE id = 1
@@ -91,7 +91,11 @@ fn restored_child_does_not_restore_a_parent_that_was_deleted_after_a_rekey() {
              a commit DELETE FROM users WHERE name = 'Bob'
              b migrate
              {first} sync
-             {second} choose {side}
+             {second} stop => existence: issues 1
+             {second} resolve {side}
+             {second} conflicts => foreign_key
+             {second} resolve DELETE FROM comments WHERE id = 2
+             {second} sync
              remote SELECT name FROM users => Ada
              {CHILDREN} => 1|1"
         );
@@ -100,7 +104,7 @@ fn restored_child_does_not_restore_a_parent_that_was_deleted_after_a_rekey() {
 }
 
 #[test]
-fn ours_applies_the_action_of_our_write_to_their_new_child() {
+fn ours_discards_their_new_child_instead_of_running_the_action_of_our_write() {
     let (delete, rename) = ("DELETE FROM users WHERE id = 'ada'", "UPDATE users SET");
     for (reference, write, expected) in [
         ("(id) ON DELETE SET DEFAULT", delete.to_owned(), "nobody"),
@@ -118,6 +122,8 @@ fn ours_applies_the_action_of_our_write_to_their_new_child() {
             "a push INSERT INTO issues VALUES (1, 'ada')
              b commit {write}
              b choose ours
+             remote SELECT count(*) FROM issues => 0
+             b push INSERT INTO issues VALUES (1, nullif('{expected}', 'NULL'))
              remote SELECT owner FROM issues => {expected}"
         );
         run_scenario_with_migrations(&schema, rows, &script);
@@ -125,7 +131,7 @@ fn ours_applies_the_action_of_our_write_to_their_new_child() {
 }
 
 #[test]
-fn restored_child_follows_its_other_parent_to_new_referenced_values() {
+fn restored_child_needs_a_choice_for_a_parent_with_new_referenced_values() {
     let children = ["PRIMARY KEY (issue, watcher)", "PRIMARY KEY (issue)"];
     let references = [("id", "ON UPDATE CASCADE"), ("id", ""), ("login", "ON UPDATE CASCADE")];
     let orders = [("a", "b", "ours"), ("b", "a", "theirs")];
@@ -144,7 +150,11 @@ fn restored_child_follows_its_other_parent_to_new_referenced_values() {
              a commit UPDATE users SET {column} = 4
              b commit UPDATE issues SET title = 'edited'
              {first} sync
-             {second} choose {side}
+             {second} stop => existence: issues 1
+             {second} resolve {side}
+             {second} conflicts => foreign_key
+             {second} resolve UPDATE watches SET watcher = 4
+             {second} sync
              remote SELECT issue, watcher, {column} FROM watches, users => 1|4|4"
         );
         run_scenario(&schema, rows, &script);
@@ -185,16 +195,11 @@ fn ours_does_not_discard_the_other_cells_of_a_key_update() {
             "ours|111",
         ),
     ] {
-        let confirmation = if assignments.is_empty() {
-            "\nb resolve UPDATE comments SET issue = 'a-1'"
-        } else {
-            ""
-        };
         let script = format!(
             "a push UPDATE issues SET id = 'b-1', title = 'new', views = views + 100
              b commit {write}
              b pull ours => conflict
-             b attempt UPDATE issues SET id = 'a-1'{assignments} WHERE id = 'b-1'{confirmation}
+             b resolve UPDATE issues SET id = 'a-1'{assignments} WHERE id = 'b-1'
              b sync
              {ISSUES} => a-1|{expected}|ada"
         );
@@ -211,13 +216,18 @@ fn ours_does_not_discard_the_other_cells_of_a_key_update() {
 }
 
 #[test]
-fn losing_delete_keeps_the_key_update_of_its_child() {
-    for (first, second, side) in [("a", "b", "ours"), ("b", "a", "theirs")] {
+fn losing_delete_is_discarded_with_the_key_update_of_the_child_that_it_changed() {
+    for choice in [
+        "a sync\nb stop ours => existence: users ada\nb resolve ours\nb sync",
+        "b sync\na choose theirs",
+    ] {
         let script = format!(
             "a commit UPDATE issues SET id = 'b-1', title = 'new'; DELETE FROM users
              b commit UPDATE users SET name = 'Ada L.'
-             {first} sync
-             {second} choose {side}
+             {choice}
+             {ISSUES} => a-1|old|10|ada
+             a sync
+             a push UPDATE issues SET id = 'b-1', title = 'new'
              {ISSUES} => b-1|new|10|ada
              remote SELECT issue FROM comments => b-1"
         );
@@ -233,8 +243,8 @@ fn sql_cannot_cascade_through_a_conflicting_reference() {
          b commit UPDATE issues SET id = 'ours'
          b sync => conflict
          b resolve {delete} => refused
-         b resolve UPDATE comments SET issue = 'ours'; {delete}
-         b sync
+         b resolve theirs
+         b push UPDATE issues SET id = 'ours'
          remote SELECT issues.id FROM issues JOIN comments ON issue = issues.id => ours"
     );
     run_scenario(RENAME_SCHEMA, RENAME_ROWS, &script);
@@ -248,9 +258,8 @@ fn theirs_keeps_the_siblings_of_a_row_whose_key_update_loses() {
         "INSERT INTO issues VALUES ('1', 'epic', NULL), ('2', 'two', '1'), ('3', 'three', '1')";
     let script = "b commit UPDATE issues SET id = 'web-' || id
          a push UPDATE issues SET title = 'edited' WHERE id = '2'
-         b pull theirs => conflict
-         b conflicts => undone
-         b resolve theirs
+         b pull theirs
+         b SELECT id, epic FROM issues ORDER BY 1 => 1|NULL, 2|1, 3|1
          b SELECT title FROM issues ORDER BY 1 => edited, epic, three";
     run_scenario(schema, rows, script);
 }
@@ -262,7 +271,9 @@ fn row_returns_to_a_former_key_under_which_another_row_was_inserted_and_deleted(
          a commit INSERT INTO issues VALUES (2, 'temporary'); INSERT INTO comments VALUES (3, 2, 'ada')
          a push DELETE FROM issues WHERE id = 2
          b commit INSERT INTO issues VALUES (3, 'third')
-         b choose ours
+         b stop ours => existence: issues 3
+         b resolve ours
+         b sync
          remote SELECT * FROM issues => 1|first, 2|second, 3|third
          {CHILDREN} => 1,2|1,2"
     );
@@ -274,18 +285,23 @@ fn row_returns_to_a_former_key_under_which_another_row_was_inserted_and_deleted(
 }
 
 #[test]
-fn cascaded_child_returns_when_the_later_delete_of_its_other_parent_is_reverted() {
+fn ours_stops_before_a_cascaded_child_restores_its_other_parent() {
     let script = format!(
         "a push DELETE FROM issues WHERE id = 1
          a push DELETE FROM users WHERE id = 'bob'
          a push DELETE FROM users WHERE id = 'ada'
          a branch delete
          b commit UPDATE issues SET title = 'new'
-         b choose ours
+         b stop ours => foreign_key: comments 1, users ada; foreign_key: comments 2, users bob
+         b resolve DELETE FROM comments
+         b sync
+         remote SELECT count(*) FROM users => 0
          {CHILDREN} => NULL|NULL
          a sync
          a revert delete
          a sync
+         {CHILDREN} => NULL|NULL
+         a push INSERT INTO comments VALUES (1, 1, 'ada'); INSERT INTO votes VALUES (1, 1)
          {CHILDREN} => 1|1"
     );
     run_scenario(SCHEMA, ROWS, &script.replace("a revert", "all migrate\na revert"));
@@ -301,9 +317,11 @@ fn revert_of_a_delete_is_refused_while_a_second_delete_of_its_key_stands() {
     let script = "a push DELETE FROM issues WHERE id = 2
          a push INSERT INTO issues VALUES (2, 'new')
          a push DELETE FROM issues WHERE id = 2
-         a revert HEAD~1
+         a revert HEAD~1 => conflict
+         a revert HEAD~2 => conflict
+         a revert HEAD
          a revert HEAD~3 => conflict
-         a revert HEAD~1
+         a revert HEAD~2
          a revert HEAD~4
          a sync
          remote SELECT title FROM issues WHERE id = 2 => second";
@@ -311,14 +329,16 @@ fn revert_of_a_delete_is_refused_while_a_second_delete_of_its_key_stands() {
 }
 
 #[test]
-fn revert_of_a_delete_restores_a_reference_that_a_resolution_set_to_null() {
+fn revert_of_a_delete_restores_its_references_but_not_the_child_that_lost_to_it() {
     let script = "a push INSERT INTO comments VALUES (3, 1, 'ada')
          b commit DELETE FROM users WHERE id = 'ada'
          b branch delete
          b choose ours
-         remote SELECT author FROM comments => NULL, bob, NULL
+         remote SELECT author FROM comments => NULL, bob
          b revert delete
          b sync
+         remote SELECT author FROM comments => ada, bob
+         b push INSERT INTO comments VALUES (3, 1, 'ada')
          remote SELECT author FROM comments => ada, bob, ada";
     let schema = SCHEMA.replace("users ON DELETE CASCADE", "users ON DELETE SET NULL");
     run_scenario(&schema, ROWS, &script.replace("FROM comments", "FROM comments ORDER BY id"));
@@ -326,21 +346,24 @@ fn revert_of_a_delete_restores_a_reference_that_a_resolution_set_to_null() {
 
 #[test]
 fn child_of_a_losing_insert_does_not_follow_the_key_update_of_another_row() {
-    for (write, expected) in [
-        ("INSERT INTO issues VALUES (3, 'ours')", "2|second, 3|theirs, 4|ours"),
-        ("UPDATE issues SET id = 3 WHERE id = 2", "2|second, 3|theirs"),
-    ] {
+    for write in ["INSERT INTO issues VALUES (3, 'ours')", "UPDATE issues SET id = 3 WHERE id = 2"]
+    {
         let script = format!(
             "a push INSERT INTO issues VALUES (3, 'theirs'); INSERT INTO comments VALUES (3, 3, 'ada')
              b commit {write}
              b commit UPDATE issues SET id = 4 WHERE id = 3
-             b choose ours => conflict
-             b choose theirs
+             b stop => existence: issues 3
+    b choose theirs
              remote SELECT c.id, title FROM comments c JOIN issues i ON issue = i.id ORDER BY 1 => 1|first, 2|first, 3|theirs
-             remote SELECT id, title FROM issues WHERE id > 1 => {expected}
+             remote SELECT id, title FROM issues WHERE id > 1 => 2|second, 3|theirs
+             b push INSERT INTO issues VALUES (4, 'ours')
+             remote SELECT id, title FROM issues WHERE id > 1 => 2|second, 3|theirs, 4|ours
              remote SELECT id FROM votes => 1, 2"
         );
-        run_scenario(&SCHEMA.replace("issues ON", "issues ON UPDATE CASCADE ON"), ROWS, &script);
+        let schema = SCHEMA.replace("issues ON", "issues ON UPDATE CASCADE ON");
+        run_scenario(&schema, ROWS, &script);
+        let (writes, _) = script.split_once("b choose").unwrap();
+        run_scenario(&schema, ROWS, &format!("{writes}b choose ours\n{CHILDREN} => 1,2|1,2"));
     }
 }
 

@@ -40,16 +40,25 @@ fn update_that_violates_a_constraint_loses_without_the_insert_of_its_row() {
 }
 
 #[test]
-fn earlier_value_of_a_unique_cell_stands() {
+fn earlier_value_of_a_unique_cell_loses_too_and_needs_a_choice_for_its_successor() {
     let loser = [
         "UPDATE issues SET slug = 'renamed' WHERE id = 1",
         "INSERT INTO issues (id, slug) VALUES (3, 'first')",
         "UPDATE issues SET slug = 'x' WHERE id = 1",
     ];
     for side in ["ours", "theirs"] {
+        let choice = format_choice(&loser, "UPDATE issues SET slug = 'x' WHERE id = 2", side);
+        let rounds = match side {
+            "ours" => "b stop ours => unique: issues 1, issues 3",
+            _ => "b stop => unique: issues 1, issues 2\nb resolve theirs\nb conflicts => unique",
+        };
         let script = format!(
-            "{}\nremote SELECT slug FROM issues ORDER BY id => renamed, x, first",
-            format_choice(&loser, "UPDATE issues SET slug = 'x' WHERE id = 2", side)
+            "{}
+             b resolve {}
+             b sync
+             remote SELECT slug FROM issues ORDER BY id => renamed, x, first",
+            choice.replace(&format!("b choose {side}"), rounds),
+            loser[0]
         );
         run_scenario(SCHEMA, ROWS, &script);
     }
@@ -90,12 +99,17 @@ fn ours_stops_before_it_discards_the_writes_that_followed_a_key_update() {
 }
 
 #[test]
-fn assignment_after_set_null_outlives_the_rejected_delete() {
+fn assignment_after_set_null_is_discarded_with_the_rejected_delete_of_its_version() {
     let loser = ["DELETE FROM agents WHERE name = 'ada'", "UPDATE issues SET owner = 'bob'"];
+    let query = "remote SELECT owner, (SELECT count(*) FROM agents) FROM issues";
     for side in ["ours", "theirs"] {
+        let choice = format_choice(&loser, "UPDATE agents SET host = 'h' WHERE name = 'ada'", side);
         let script = format!(
-            "{}\nremote SELECT owner, (SELECT count(*) FROM agents) FROM issues => bob|2, bob|2",
-            format_choice(&loser, "UPDATE agents SET host = 'h' WHERE name = 'ada'", side)
+            "{choice}
+             {query} => ada|2, bob|2
+             b push {}
+             {query} => bob|2, bob|2",
+            loser[1]
         );
         run_scenario_with_migrations(SCHEMA, ROWS, &script);
     }
@@ -177,21 +191,31 @@ fn stop_at_conflict(sql: &str) -> (Remote, TestClone) {
 
 #[test]
 fn sql_resolves_only_the_cells_that_it_assigns() {
-    for sql in [
-        "UPDATE issues SET title = 'SIDE', notes = 'SIDE' WHERE id = 1",
-        "INSERT INTO issues (id, title, notes) VALUES (3, 'SIDE', 'SIDE')",
-    ] {
-        for (side, notes) in [(Side::Ours, "ours"), (Side::Theirs, "theirs")] {
-            let (remote, clone) = stop_at_conflict(sql);
-            let report =
-                clone.resolve_with_sql("UPDATE issues SET title = 'both' WHERE title > ''");
-            assert_eq!(report.map(|it| (it.resolved_count, it.remaining_count)).unwrap(), (0, 1));
-            assert_eq!(clone.list_conflicts().unwrap()[0].columns, ["notes"]);
-            clone.resolve(side, None, &[]).unwrap();
-            assert_converged(&remote, &[&clone]);
-            assert_eq!(clone.query("SELECT notes FROM issues WHERE title = 'both'"), notes);
-        }
+    for (side, notes) in [(Side::Ours, "ours"), (Side::Theirs, "theirs")] {
+        let (remote, clone) =
+            stop_at_conflict("UPDATE issues SET title = 'SIDE', notes = 'SIDE' WHERE id = 1");
+        let report = clone.resolve_with_sql("UPDATE issues SET title = 'both' WHERE title > ''");
+        assert_eq!(report.map(|it| (it.resolved_count, it.remaining_count)).unwrap(), (0, 1));
+        assert_eq!(clone.list_conflicts().unwrap()[0].columns, ["notes"]);
+        clone.resolve(side, None, &[]).unwrap();
+        assert_converged(&remote, &[&clone]);
+        assert_eq!(clone.query("SELECT notes FROM issues WHERE title = 'both'"), notes);
     }
+}
+
+#[test]
+fn sql_on_one_of_two_inserted_rows_lists_the_other_as_discarded() {
+    let (remote, clone) =
+        stop_at_conflict("INSERT INTO issues (id, title, notes) VALUES (3, 'SIDE', 'SIDE')");
+    let our_commit = clone.query("SELECT id FROM anabranch_log LIMIT 1");
+    let report =
+        clone.resolve_with_sql("UPDATE issues SET title = 'both' WHERE title > ''").unwrap();
+    assert_eq!((report.resolved_count, report.remaining_count), (1, 0));
+    let discarded =
+        report.writes.discarded.iter().map(|it| (it.commit.to_string(), it.column.clone()));
+    assert_eq!(Vec::from_iter(discarded), [(our_commit, None)]);
+    assert_converged(&remote, &[&clone]);
+    assert_eq!(clone.query("SELECT notes FROM issues WHERE title = 'both'"), "theirs");
 }
 
 #[test]
@@ -256,6 +280,8 @@ fn only_the_cell_that_makes_a_migration_drop_its_row_loses() {
                  b migrate
                  b pull theirs
                  b sync
+                 remote SELECT DISTINCT title, notes = id, total FROM issues => new|1|5, NULL|1|5
+                 b push UPDATE issues SET title = 'new'
                  remote SELECT DISTINCT title, notes = id, total FROM issues => new|1|5"
             );
             run_scenario(SCHEMA, ROWS, &script);

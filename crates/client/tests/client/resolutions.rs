@@ -1,11 +1,9 @@
 //! Choosing a side changes the conflicting writes and no others, at every schema version.
 
-use anabranch_client::{
-    ConflictKind, ConflictPolicy, ErrorCode, SchemaVersion, ScriptOptions, Side,
-};
+use anabranch_client::{ConflictPolicy, ErrorCode, SchemaVersion, ScriptOptions, Side};
 
-use crate::scenario::{run_scenario, run_scenario_with_migrations};
-use crate::support::{Remote, SWITCH, assert_converged, assert_fails};
+use crate::scenario::{insert_migration, run_scenario, run_scenario_with_migrations};
+use crate::support::{Remote, SWITCH, TestClone, assert_converged, assert_fails};
 
 const ISSUES: &str = "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, body TEXT,
     state TEXT MERGE LATEST, priority INTEGER MERGE MAX, total INTEGER NOT NULL MERGE SUM);
@@ -51,6 +49,8 @@ fn rejected_delete_is_undone_with_its_foreign_key_actions() {
             "a push {theirs}
              b commit {ours}
              b choose {side}
+             remote SELECT * FROM links => 1|3|5, 2|5|1, 3|1|4, 4|5|4
+             b push DELETE FROM t WHERE id = 4
              remote SELECT id FROM t => 1, 2, 3, 5
              remote SELECT * FROM links => 1|3|5, 2|5|1, 3|1|NULL, 4|5|NULL"
         );
@@ -65,46 +65,73 @@ const CASCADING_ROWS: &str =
 
 #[test]
 fn restored_delete_returns_with_its_foreign_key_actions() {
-    let script = "
-        a push DELETE FROM t
-        b commit UPDATE t SET title = 'b'
-        c sync
-        b choose ours
-        c commit INSERT INTO t VALUES (1, 'c', NULL)
-        c choose ours
-        remote SELECT title, (SELECT count(*) FROM children) FROM t => c|0";
-    run_scenario_with_migrations(CASCADING_SCHEMA, CASCADING_ROWS, script);
+    for line_count in 1..=7 {
+        // Their update precedes the version of our insert, so it is a conflict of its own.
+        let choice = match line_count {
+            2..=4 => "c stop ours => existence: t 1\nc resolve ours\nc sync",
+            _ => "c choose ours",
+        };
+        let script = format!(
+            "a push DELETE FROM t
+             b commit UPDATE t SET title = 'b'
+             c sync
+             b choose ours
+             c commit INSERT INTO t VALUES (1, 'c', NULL)
+             {choice}
+             remote SELECT title, (SELECT count(*) FROM children) FROM t => c|0"
+        );
+        run_scenario(CASCADING_SCHEMA, CASCADING_ROWS, &insert_migration(&script, line_count));
+    }
 }
 
 #[test]
-fn winning_revert_undoes_the_opposing_deletes_of_every_version() {
-    let script = "
-        a push DELETE FROM t
-        b commit UPDATE t SET title = 'b'
-        c commit DELETE FROM t
-        a revert HEAD
-        b merge origin/main theirs
-        b sync
-        c sync
-        a choose ours
-        remote SELECT title, (SELECT count(*) FROM children) FROM t => old|1";
-    run_scenario_with_migrations(CASCADING_SCHEMA, CASCADING_ROWS, script);
+fn winning_revert_undoes_the_opposing_deletes_of_its_version() {
+    for line_count in 1..=9 {
+        // A delete at a newer version conflicts with nothing, so it needs a revert of its own.
+        let revert = match line_count {
+            1 | 2 => "remote SELECT count(*) FROM t => 0\nc sync\nc revert second\nc sync",
+            _ => "a sync",
+        };
+        let script = format!(
+            "a push DELETE FROM t
+             b commit UPDATE t SET title = 'b'
+             c commit DELETE FROM t
+             a revert HEAD
+             b merge origin/main theirs
+             b sync
+             c sync
+             a choose ours
+             {revert}
+             remote SELECT title, (SELECT count(*) FROM children) FROM t => old|1"
+        );
+        let script =
+            insert_migration(&script, line_count).replace("a revert", "c branch second\na revert");
+        run_scenario(CASCADING_SCHEMA, CASCADING_ROWS, &script);
+    }
 }
 
 #[test]
 fn revert_of_a_delete_merges_with_a_second_delete_that_follows_an_update() {
-    let script = "
-        a push DELETE FROM t
-        b commit UPDATE t SET title = 'b'
-        a revert HEAD
-        b push DELETE FROM t
-        a sync
-        remote SELECT count(*) FROM t => 0";
-    run_scenario_with_migrations(CASCADING_SCHEMA, CASCADING_ROWS, script);
+    for line_count in 1..=6 {
+        // A delete at a newer version does not settle the conflict of the update.
+        let delete = match line_count {
+            2 | 3 => "b commit DELETE FROM t\nb stop => existence: t 1\nb resolve ours\nb sync",
+            _ => "b push DELETE FROM t",
+        };
+        let script = format!(
+            "a push DELETE FROM t
+             b commit UPDATE t SET title = 'b'
+             a revert HEAD
+             {delete}
+             a sync
+             remote SELECT count(*) FROM t => 0"
+        );
+        run_scenario(CASCADING_SCHEMA, CASCADING_ROWS, &insert_migration(&script, line_count));
+    }
 }
 
 #[test]
-fn restored_parent_returns_with_its_updates_of_every_version() {
+fn restored_parent_returns_without_the_update_that_has_lost_to_its_delete() {
     let script = "
         a push DELETE FROM t
         b commit UPDATE t SET title = 'b'
@@ -115,6 +142,8 @@ fn restored_parent_returns_with_its_updates_of_every_version() {
         c choose ours
         b commit INSERT INTO children VALUES (2, 1)
         b choose ours
+        remote SELECT owner, (SELECT count(*) FROM children) FROM t => NULL|2
+        b push UPDATE t SET owner = 'b'
         remote SELECT owner, (SELECT count(*) FROM children) FROM t => b|2";
     run_scenario_with_migrations(CASCADING_SCHEMA, CASCADING_ROWS, script);
 }
@@ -137,42 +166,58 @@ fn sync_of_an_older_clone_reports_no_conflict_that_ended_after_the_upgrade() {
 }
 
 #[test]
-fn two_deletes_merge_whatever_either_side_did_before() {
-    let script = "
-        a commit UPDATE issues SET title = 'a'; INSERT INTO comments VALUES ('c', '1')
-        b commit UPDATE issues SET title = 'b'
-        c commit DELETE FROM issues
-        a push DELETE FROM comments; DELETE FROM issues
-        b push DELETE FROM issues
-        c sync
-        remote SELECT count(*) FROM issues => 0";
-    run_scenario_with_migrations(ISSUES, ISSUE, script);
+fn two_deletes_merge_whatever_either_side_did_before_at_their_version() {
+    let format_stop = |name, kind| format!("{name} stop => {kind}: issues 1\n{name} choose theirs");
+    for line_count in 1..=7 {
+        let (first_sync, second_sync) = match line_count {
+            2 => (format_stop("b", "cell"), "c sync".to_owned()),
+            3 => (format_stop("b", "cell"), format_stop("c", "existence")),
+            4 => (format_stop("b", "existence"), "c sync".to_owned()),
+            _ => ("b sync".to_owned(), "c sync".to_owned()),
+        };
+        let script = format!(
+            "a commit UPDATE issues SET title = 'a'; INSERT INTO comments VALUES ('c', '1')
+             b commit UPDATE issues SET title = 'b'
+             c commit DELETE FROM issues
+             a push DELETE FROM comments; DELETE FROM issues
+             b commit DELETE FROM issues
+             {first_sync}
+             {second_sync}
+             remote SELECT count(*) FROM issues => 0"
+        );
+        run_scenario(ISSUES, ISSUE, &insert_migration(&script, line_count));
+    }
 }
 
 #[test]
-fn automatic_resolution_is_undone_with_the_delete_that_made_its_conflict_obsolete() {
+fn update_returns_with_its_row_after_a_choice_in_a_conflict_that_a_delete_had_made_obsolete() {
     let schema = "CREATE TABLE parents (id INTEGER PRIMARY KEY, title TEXT, note TEXT);
         CREATE TABLE children (id INTEGER PRIMARY KEY REFERENCES parents ON DELETE CASCADE, body TEXT)";
     let rows = "INSERT INTO parents (id) VALUES (1); INSERT INTO children VALUES (1, 'old')";
+    let writes = "b commit DELETE FROM parents; INSERT INTO parents (id) VALUES (2)
+         b branch deletion
+         a commit UPDATE children SET body = 'a'
+         c sync
+         a commit DELETE FROM parents
+         a branch deletion
+         a sync";
+    let (query, overruling) = (
+        "remote SELECT body FROM children => a",
+        "c commit UPDATE parents SET title = 'c'\nc choose ours",
+    );
     for undo in [
         "a sync\na revert deletion => conflict\nb revert deletion\nb sync\na sync\na revert deletion\na sync",
-        "c commit UPDATE parents SET title = 'c'\nc choose ours",
         "a revert deletion\na sync => conflict\na choose ours",
+        &overruling
+            .replace("c choose ours", "c stop => existence: parents 1\nc resolve ours\nc sync"),
     ] {
-        let script = format!(
-            "b commit DELETE FROM parents; INSERT INTO parents (id) VALUES (2)
-             b branch deletion
-             a commit UPDATE children SET body = 'a'
-             all migrate
-             a commit DELETE FROM parents
-             a branch deletion
-             a sync
-             b sync
-             {undo}
-             remote SELECT body FROM children => a"
-        );
-        run_scenario(schema, rows, &script);
-        run_scenario(schema, rows, &script.replace("all migrate", "c sync"));
+        run_scenario(schema, rows, &format!("{writes}\nb sync\n{undo}\n{query}"));
+    }
+    // The delete of a newer version does not settle the conflict of the older one.
+    let writes = writes.replace("c sync", "all migrate");
+    for undo in ["a sync\na revert deletion\na sync", overruling] {
+        let choice = "b stop => existence: children 1\nb resolve theirs\nb sync";
+        run_scenario(schema, rows, &format!("{writes}\n{choice}\n{undo}\n{query}"));
     }
     // The merge stops at the split parent, and resolves the conflict of its child.
     let script = "
@@ -189,13 +234,15 @@ fn automatic_resolution_is_undone_with_the_delete_that_made_its_conflict_obsolet
 }
 
 #[test]
-fn delete_merges_with_another_that_won_against_the_update_it_saw() {
+fn delete_conflicts_with_another_that_won_against_the_update_it_saw() {
     let script = "
         a push UPDATE issues SET title = 'a'
         c sync
         b commit DELETE FROM issues
         c commit DELETE FROM issues
         b choose ours
+        c stop => existence: issues 1
+        c resolve theirs
         c sync
         remote SELECT count(*) FROM issues => 0";
     run_scenario_with_migrations(ISSUES, ISSUE, script);
@@ -329,7 +376,7 @@ fn rejected_move_keeps_the_updates_that_do_not_affect_the_key() {
 }
 
 #[test]
-fn update_follows_its_row_after_an_earlier_choice_rejected_the_move() {
+fn update_is_discarded_with_the_move_of_its_row_and_can_be_repeated() {
     for is_confirmed in [false, true] {
         let remote = Remote::start(&[ISSUES, "ALTER TABLE issues REKEY id FROM (title)"], ISSUE);
         let late = remote.create_clone("late");
@@ -346,11 +393,12 @@ fn update_follows_its_row_after_an_earlier_choice_rejected_the_move() {
         other.sync();
         late.commit_sql("UPDATE issues SET body = 'late'");
         assert_fails(late.try_sync(), ErrorCode::Conflict);
-        // `ours` is impossible while the comment refers to the old key.
+
         while let Some(conflict) = late.list_conflicts().unwrap().first() {
-            let resolve = |side| late.resolve(side, Some(&conflict.table), &[]);
-            resolve(Side::Ours).or_else(|_| resolve(Side::Theirs)).unwrap();
+            late.resolve(Side::Theirs, Some(&conflict.table), &[]).unwrap();
         }
+        assert_eq!(late.query("SELECT title, body FROM issues"), "old|text");
+        late.commit_sql("UPDATE issues SET body = 'late'");
         assert_converged(&remote, &[&late, &other]);
         let select = "SELECT title, body, total FROM issues JOIN comments ON issue_id = issues.id";
         assert_eq!(other.query(select), format!("old|late|{}", 1 + u8::from(is_confirmed)));
@@ -360,7 +408,7 @@ fn update_follows_its_row_after_an_earlier_choice_rejected_the_move() {
 }
 
 #[test]
-fn update_that_wins_against_a_delete_follows_the_row_that_an_undeliverable_commit_moved() {
+fn update_cannot_win_against_a_delete_of_the_row_that_an_undeliverable_commit_moved() {
     let (unrelated, rekey) =
         ("CREATE TABLE t (id TEXT PRIMARY KEY)", "ALTER TABLE issues REKEY id FROM (title)");
     for is_branch_merge in [false, true] {
@@ -385,21 +433,38 @@ fn update_that_wins_against_a_delete_follows_the_row_that_an_undeliverable_commi
         if is_branch_merge {
             late.sync();
             assert_fails(late.merge("topic", ConflictPolicy::Stop), ErrorCode::SchemaVersion);
-            late.merge("topic", ConflictPolicy::Choose(Side::Theirs)).unwrap();
+            assert_fails(
+                late.merge("topic", ConflictPolicy::Choose(Side::Theirs)),
+                ErrorCode::Conflict,
+            );
+            late.merge("topic", ConflictPolicy::Choose(Side::Ours)).unwrap();
         }
-        for clone in [&late, &third] {
-            clone.repository.sync(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+        let sync =
+            |clone: &TestClone, side| clone.repository.sync(None, ConflictPolicy::Choose(side));
+        if !is_branch_merge {
+            let root = late.get_root();
+            assert_fails(sync(&late, Side::Ours), ErrorCode::Conflict);
+            assert_eq!(late.list_conflicts().unwrap()[0].table, "issues");
+            assert_eq!(late.get_root(), root);
         }
+        sync(&late, Side::Theirs).unwrap();
+        sync(&third, Side::Ours).unwrap();
+        late.sync();
+        assert_eq!(late.query("SELECT title, body, total FROM issues"), "old|text|2");
+        late.commit_sql("UPDATE issues SET body = 'late'");
         assert_converged(&remote, &[&late, &third, &deleter]);
         assert_eq!(deleter.query("SELECT title, body, total FROM issues"), "old|late|2");
     }
 }
 
 #[test]
-fn ours_restores_the_writes_that_another_resolution_retracted_beneath_our_update() {
+fn ours_restores_only_the_move_that_another_resolution_retracted_beneath_our_update() {
     let split =
         "CREATE TABLE titles (id TEXT PRIMARY KEY); INSERT INTO titles SELECT id FROM issues";
-    for (cell_winner, expected) in [(Side::Ours, "ours|ours|2"), (Side::Theirs, "theirs|ours|2")] {
+    for (winner, repeated, expected) in [
+        (Side::Ours, "total = total + 1", "ours|ours|2"),
+        (Side::Theirs, "total = total + 1, body = 'ours'", "theirs|ours|2"),
+    ] {
         let remote =
             Remote::start(&[ISSUES, split, "ALTER TABLE issues REKEY id FROM (title)"], ISSUE);
         let late = remote.create_clone("late");
@@ -416,9 +481,10 @@ fn ours_restores_the_writes_that_another_resolution_retracted_beneath_our_update
         late.sync();
         assert_fails(clone.try_sync(), ErrorCode::Conflict);
         while let Some(conflict) = clone.list_conflicts().unwrap().first() {
-            let side = if conflict.kind == ConflictKind::Cell { cell_winner } else { Side::Ours };
-            clone.resolve(side, Some(&conflict.table), &[]).unwrap();
+            clone.resolve(winner, Some(&conflict.table), &[]).unwrap();
         }
+        assert_eq!(clone.query("SELECT total FROM issues"), "1");
+        clone.commit_sql(&format!("UPDATE issues SET {repeated}"));
         assert_converged(&remote, &[&clone, &late]);
         assert_eq!(late.query("SELECT title, body, total FROM issues"), expected);
     }
@@ -429,9 +495,9 @@ fn ours_keeps_a_pushed_value_after_undoing_the_resolution_that_replaced_it() {
     let insert =
         |title| format!("INSERT INTO issues (id, title, total) VALUES ('2', '{title}', 0)");
     let update = |column, value| format!("UPDATE issues SET {column} = '{value}'");
-    for (late_write, computation, our_write) in [
-        (insert("theirs"), "", insert("ours")),
-        (update("body", "theirs"), "UPDATE issues SET title = body", update("title", "ours")),
+    for (late_write, computation, our_write, id) in [
+        (insert("theirs"), "", insert("ours"), 2),
+        (update("body", "theirs"), "UPDATE issues SET title = body", update("title", "ours"), 1),
     ] {
         for resolution in ["merge origin/main ours", "pull ours"] {
             let script = format!(
@@ -444,7 +510,9 @@ fn ours_keeps_a_pushed_value_after_undoing_the_resolution_that_replaced_it() {
                  b migrate
                  b {resolution}
                  b sync
-                 a choose ours
+                 a stop ours => cell: issues {id}
+                 a resolve ours
+                 a sync
                  remote SELECT title, priority FROM issues WHERE title <> 'old' => ours|9"
             );
             run_scenario(ISSUES, ISSUE, &script);
@@ -527,7 +595,7 @@ fn equal_resolutions_on_two_branches_count_once_and_opposite_ones_conflict() {
 }
 
 #[test]
-fn restoring_a_move_restores_the_writes_that_were_retracted_with_it() {
+fn restoring_a_move_does_not_restore_the_increments_that_depended_on_it() {
     for [first_pull, second_pull] in [["c pull"; 2], ["b pull", "c pull"], ["b pull"; 2]] {
         let script = format!(
             "c commit UPDATE issues SET title = 'moved'
@@ -550,17 +618,27 @@ fn restoring_a_move_restores_the_writes_that_were_retracted_with_it() {
              a sync
              remote SELECT title, body, total FROM issues => old|topic|1
              b choose ours
+             remote SELECT title, body, priority, total FROM issues => moved|text|9|1
+             b push UPDATE issues SET total = total + 110
              remote SELECT title, body, priority, total FROM issues => moved|text|9|111"
         );
         run_scenario(ISSUES, ISSUE, &script);
-        for line in ["a switch topic", "c push UPDATE issues SET total = total + 100"] {
-            run_scenario(ISSUES, ISSUE, &script.replace(line, &format!("all migrate\n{line}")));
-        }
+        run_scenario(
+            ISSUES,
+            ISSUE,
+            &script.replace("a switch topic", "all migrate\na switch topic"),
+        );
+        // With a migration between the increments, the conflict also names the first one if `b` has it.
+        let script = match first_pull {
+            "b pull" => script.replace("9|1\n", "9|11\n").replace("+ 110", "+ 100"),
+            _ => script,
+        };
+        run_scenario(ISSUES, ISSUE, &insert_migration(&script, 9));
     }
 }
 
 #[test]
-fn retracting_a_move_restores_the_writes_that_it_defeated_in_the_same_merge() {
+fn retracting_a_move_does_not_restore_the_writes_that_it_defeated_in_the_same_merge() {
     for (other_assignment, expected_body) in [("", "text"), (", body = 'c'", "c")] {
         let script = format!(
             "c commit UPDATE issues SET title = 'moved'{other_assignment}
@@ -572,6 +650,8 @@ fn retracting_a_move_restores_the_writes_that_it_defeated_in_the_same_merge() {
              c resolve ours issues
              c resolve theirs comments
              c sync
+             remote SELECT title, body, total FROM issues => old|{expected_body}|1
+             c push UPDATE issues SET title = 'new', total = total + 10
              remote SELECT title, body, total FROM issues => new|{expected_body}|11"
         );
         run_scenario(ISSUES, ISSUE, &script);
@@ -604,18 +684,20 @@ fn our_child_wins_against_a_move_that_has_defeated_other_writes() {
         b commit INSERT INTO comments SELECT 'child', id FROM issues
         c migrate
         c choose ours
-        b choose ours
+        b stop ours => moved: issues, issues
+        b resolve ours
+        b sync
         remote SELECT title, total FROM issues JOIN comments ON issue_id = issues.id => old|11";
     run_scenario(ISSUES, ISSUE, script);
 }
 
 #[test]
-fn restoring_an_insert_restores_a_dependent_write_unless_its_author_retracted_it() {
-    for (retraction, expected_total) in [
-        ("c sync\na revert HEAD\na choose ours", 11),
-        ("c sync\nb pull\na revert HEAD\na choose ours", 11),
-        ("a revert HEAD\na sync\nc choose theirs", 1),
-        ("c revert HEAD\nc sync\na revert HEAD\na sync", 1),
+fn restoring_an_insert_restores_no_dependent_write() {
+    for retraction in [
+        "c sync\na revert HEAD\na choose ours",
+        "c sync\nb pull\na revert HEAD\na choose ours",
+        "a revert HEAD\na sync\nc choose theirs",
+        "c revert HEAD\nc sync\na revert HEAD\na sync",
     ] {
         let script = format!(
             "a push INSERT INTO issues (id, total) VALUES ('2', 1)
@@ -625,7 +707,7 @@ fn restoring_an_insert_restores_a_dependent_write_unless_its_author_retracted_it
              {retraction}
              b commit UPDATE issues SET priority = 9 WHERE id = '2'
              b choose ours
-             remote SELECT priority, total FROM issues WHERE id = '2' => 9|{expected_total}"
+             remote SELECT priority, total FROM issues WHERE id = '2' => 9|1"
         );
         run_scenario(ISSUES, ISSUE, &script);
     }
@@ -724,7 +806,7 @@ fn resolution_of_a_bulk_commit_is_delivered_even_if_its_rows_exceed_a_message() 
 }
 
 #[test]
-fn undoing_a_move_restores_an_acknowledged_update_that_the_clone_had_not_pulled() {
+fn undoing_a_move_does_not_restore_the_update_that_had_lost_to_it() {
     let script = "
         c commit UPDATE issues SET title = 'moved'
         a publish ALTER TABLE issues REKEY id FROM (title)
@@ -735,12 +817,14 @@ fn undoing_a_move_restores_an_acknowledged_update_that_the_clone_had_not_pulled(
         c migrate
         c choose ours
         a choose ours
+        remote SELECT title, body, total FROM issues => old|text|5
+        a push UPDATE issues SET body = 'b'
         remote SELECT title, body, total FROM issues => old|b|5";
     run_scenario(ISSUES, ISSUE, script);
 }
 
 #[test]
-fn update_that_follows_its_row_keeps_the_updates_under_the_other_key() {
+fn update_under_the_key_of_a_discarded_move_cannot_win() {
     for migration in ["a sync", "a publish CREATE TABLE unrelated (id TEXT PRIMARY KEY)"] {
         let script = format!(
             "c commit UPDATE issues SET title = 'moved'
@@ -752,8 +836,10 @@ fn update_that_follows_its_row_keeps_the_updates_under_the_other_key() {
              c sync => conflict
              c resolve ours issues
              c resolve theirs comments
-             c resolve ours issues
-             c sync
+             c resolve ours issues => conflict
+             c choose theirs
+             remote SELECT title, total FROM issues => old|2
+             c push UPDATE issues SET title = 'new'
              remote SELECT title, total FROM issues => new|2"
         );
         run_scenario(ISSUES, ISSUE, &script);

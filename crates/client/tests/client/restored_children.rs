@@ -1,4 +1,4 @@
-//! A row that wins against its delete returns with the updates and the children that the winner has.
+//! A row that wins against its delete returns with its cascaded children, but not with writes that have lost.
 
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
 
@@ -8,19 +8,21 @@ const SCHEMA: &str = "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, owne
 const ROWS: &str = "INSERT INTO issues VALUES ('a', 'old', NULL); INSERT INTO comments (id, issue) VALUES (1, 'a')";
 
 #[test]
-fn writes_that_the_winner_pulled_after_its_last_commit_return() {
+fn writes_that_have_lost_to_a_delete_do_not_return_with_their_row() {
     let script = "a commit DELETE FROM issues
          c push UPDATE issues SET owner = 'ada'; INSERT INTO comments (id, issue) VALUES (2, 'a')
          b commit UPDATE issues SET title = 'new'
          b pull
          a choose ours
          b choose ours
+         remote SELECT title, owner, (SELECT count(*) FROM comments) FROM issues => new|NULL|1
+         b push UPDATE issues SET owner = 'ada'; INSERT INTO comments (id, issue) VALUES (2, 'a')
          remote SELECT title, owner, (SELECT count(*) FROM comments) FROM issues => new|ada|2";
     run_scenario_with_migrations(SCHEMA, ROWS, script);
 }
 
 #[test]
-fn child_that_lost_to_a_late_delete_returns_with_its_migrated_parent() {
+fn child_that_lost_to_a_late_delete_does_not_return_with_its_migrated_parent() {
     let split = "CREATE TABLE drafts (id TEXT PRIMARY KEY, title TEXT, owner TEXT); \
         INSERT INTO drafts SELECT * FROM issues WHERE title = 'draft'; DELETE FROM issues WHERE title = 'draft'";
     for migration in ["ALTER TABLE issues REKEY id FROM (title)", split] {
@@ -32,6 +34,8 @@ fn child_that_lost_to_a_late_delete_returns_with_its_migrated_parent() {
              b choose ours
              a commit INSERT INTO comments (id, issue) SELECT 3, id FROM issues
              a choose ours
+             remote SELECT id FROM comments ORDER BY id => 1, 3
+             a push INSERT INTO comments (id, issue) SELECT 2, id FROM issues
              remote SELECT id FROM comments ORDER BY id => 1, 2, 3"
         );
         run_scenario(SCHEMA, ROWS, &script);
@@ -55,7 +59,7 @@ fn ours_is_refused_if_the_cascade_of_a_retired_delete_would_stand() {
 }
 
 #[test]
-fn ours_restores_a_row_whose_child_had_left_it_before_its_retired_delete() {
+fn row_is_inserted_again_after_a_retired_delete_that_its_child_had_left() {
     let script = "a publish CREATE TABLE unrelated (id INTEGER)
          a sync
          b commit UPDATE comments SET issue = NULL
@@ -64,22 +68,23 @@ fn ours_restores_a_row_whose_child_had_left_it_before_its_retired_delete() {
          b sync
          b retire 1
          a commit UPDATE issues SET title = 'new'
-         a choose ours
+         a stop ours => existence: issues a
+         a resolve theirs
+         a push INSERT INTO issues VALUES ('a', 'new', NULL)
          remote SELECT title, issue FROM issues, comments => new|NULL";
     run_scenario(SCHEMA, ROWS, script);
 }
 
 #[test]
-fn direct_delete_that_a_losing_cascade_had_hidden_needs_its_own_choice() {
+fn ours_stops_before_it_discards_a_direct_delete_with_a_losing_cascade() {
     let script = "a push DELETE FROM comments
          b commit UPDATE comments SET body = 'edited'
          b push DELETE FROM issues
          c commit UPDATE issues SET title = 'new'
-         c sync => conflict
+         c stop ours => existence: issues a
          c resolve ours
-         c conflicts => existence
-         c resolve theirs
-         c sync
+         c SELECT body FROM comments => edited
+         c push DELETE FROM comments
          remote SELECT title, (SELECT count(*) FROM comments) FROM issues => new|0";
     run_scenario(SCHEMA, ROWS, script);
 }

@@ -62,14 +62,8 @@ fn revert_of_a_key_update_is_refused_if_a_concurrent_child_would_pass_to_another
 }
 
 #[test]
-fn revert_of_a_losing_update_wins_against_its_return_without_removing_the_row() {
-    let cases = [
-        ("c", "b", "ours", 20),
-        ("c", "b", "theirs", 25),
-        ("b", "c", "theirs", 20),
-        ("b", "c", "ours", 25),
-    ];
-    for (first, second, side, score) in cases {
+fn revert_skips_a_losing_update_that_does_not_return_with_its_row() {
+    for (first, second) in [("c", "b"), ("b", "c")] {
         let script = format!(
             "a commit DELETE FROM users WHERE id = 2
              b commit UPDATE users SET score = score + 5 WHERE id = 2
@@ -82,18 +76,18 @@ fn revert_of_a_losing_update_wins_against_its_return_without_removing_the_row() 
              c commit UPDATE users SET name = 'Eve' WHERE id = 2
              c pull ours
              {first} sync
-             {second} choose {side}
-             remote SELECT name, score FROM users WHERE id = 2 => Eve|{score}"
+             {second} sync
+             remote SELECT name, score FROM users WHERE id = 2 => Eve|20"
         );
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
 
 #[test]
-fn losing_half_of_a_transfer_returns_with_its_row_unless_the_transfer_is_reverted() {
+fn losing_half_of_a_transfer_returns_neither_with_its_row_nor_with_a_revert() {
     let cases = [
-        ("b revert HEAD", "5, 25"),
-        ("b revert HEAD\nb revert HEAD~1", "5, 25"),
+        ("b revert HEAD", "5, 20"),
+        ("b revert HEAD\nb revert HEAD~1", "5, 20"),
         ("b revert HEAD\nb revert HEAD", "10, 20"),
         ("b revert HEAD\nb revert transfer", "10, 20"),
     ];
@@ -118,13 +112,11 @@ fn losing_half_of_a_transfer_returns_with_its_row_unless_the_transfer_is_reverte
 }
 
 #[test]
-fn revert_of_an_edit_requires_a_pull_if_the_remote_may_have_moved_its_row() {
+fn revert_of_an_edit_of_a_pushed_row_with_a_content_key_needs_no_pull() {
     let script = "b commit INSERT INTO scores (peak) VALUES (50)
          b commit UPDATE scores SET peak = 7
          b branch edit
          b push
-         b revert edit => conflict
-         b pull
          b revert edit
          b sync
          remote SELECT peak FROM scores ORDER BY peak => 40, 50";
@@ -136,7 +128,7 @@ fn revert_of_an_edit_requires_a_pull_if_the_remote_may_have_moved_its_row() {
 }
 
 #[test]
-fn revert_on_an_unpushed_branch_requires_a_sync_instead_of_a_pull() {
+fn revert_of_such_an_edit_on_an_unpushed_branch_needs_no_sync() {
     let remote = Remote::start(
         &["CREATE TABLE scores (id UUID, peak INTEGER, CONTENT KEY id ON DUPLICATE KEEP)"],
         "INSERT INTO scores (peak) VALUES (40)",
@@ -145,11 +137,9 @@ fn revert_on_an_unpushed_branch_requires_a_sync_instead_of_a_pull() {
     clone.commit_sql("INSERT INTO scores (peak) VALUES (50)");
     let edit = clone.commit_sql("UPDATE scores SET peak = 7").to_string();
     clone.push(Default::default()).unwrap();
-    let get_hint = || clone.revert(&edit).unwrap_err().get_hint().unwrap();
-    assert_eq!(get_hint(), "run `anabranch pull`, then repeat the revert");
+
     clone.create_branch("task", None, true).unwrap();
-    assert_eq!(get_hint(), "run `anabranch sync`, then repeat the revert");
+    clone.revert(&edit).unwrap().unwrap();
     clone.sync();
-    clone.revert(&edit).unwrap();
     assert_eq!(clone.query("SELECT peak FROM scores ORDER BY peak"), "40, 50");
 }

@@ -73,12 +73,20 @@ fn finish_sync(clone: &TestClone, side: &str) -> Result<String> {
     Ok(names.sorted().dedup().join(", "))
 }
 
+/// Returns `script` with all clones migrating after its first `line_count` lines.
+pub fn insert_migration(script: &str, line_count: usize) -> String {
+    let mut lines = list_lines(script);
+    lines.insert(line_count, "all migrate");
+    lines.join("\n")
+}
+
 fn list_lines(script: &str) -> Vec<&str> {
     script.trim().lines().map(str::trim).collect()
 }
 
 fn run_lines(schema: &str, rows_sql: &str, lines: &[&str]) {
-    let has_choice = lines.iter().any(|line| line.contains(" choose "));
+    let has_choice =
+        lines.iter().any(|line| line.contains(" choose ") || line.contains(" stop ours"));
     for resolves_in_merge in [false].into_iter().chain(has_choice.then_some(true)) {
         let remote = Remote::start(&[schema], rows_sql);
         let clones = ["a", "b", "c"].map(|name| (name, remote.create_clone(name))).into();
@@ -145,7 +153,16 @@ impl Scenario {
             "push" if argument.is_empty() => _ = clone.push(Default::default())?,
             "push" => _ = (clone.commit_sql(argument), clone.try_sync()?),
             "sync" => _ = clone.try_sync()?,
-            "stop" => return Ok(self.remote.sync_until_conflict(clone)),
+            "stop" => {
+                let policy = parse_policy(argument);
+                let merge = || match policy {
+                    ConflictPolicy::Choose(_) if self.resolves_in_merge => {
+                        clone.merge("origin/main", policy).map(drop)
+                    }
+                    _ => clone.repository.sync(None, policy).map(drop),
+                };
+                return Ok(self.remote.run_until_conflict(clone, merge));
+            }
             "pull" => _ = clone.pull(None, parse_policy(argument))?,
             "choose" if self.resolves_in_merge => {
                 clone.merge("origin/main", parse_policy(argument))?;

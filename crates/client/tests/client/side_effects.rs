@@ -1,9 +1,9 @@
-//! The result of a resolution is checked. What no conflict has named is reported as a further conflict.
+//! What a choice discards in addition to the writes that its conflicts name.
 
 use anabranch_client::{ConflictPolicy, Side};
 
 use crate::resolution_scope::format_choice;
-use crate::scenario::{run_scenario, run_scenario_with_migrations};
+use crate::scenario::{insert_migration, run_scenario, run_scenario_with_migrations};
 use crate::support::Remote;
 
 const SCHEMA: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT, login TEXT UNIQUE);
@@ -21,35 +21,31 @@ fn run_with_migration(script: &str, stop: &str) {
 }
 
 #[test]
-fn key_update_that_no_conflict_names_is_undone_only_with_consent() {
+fn key_update_that_no_conflict_names_stands() {
     let keys = "SELECT (SELECT group_concat(id) FROM users), (SELECT group_concat(id) FROM posts)";
-    for (losing, winning, moved_keys) in [
+    let winning = "UPDATE users SET login = 'x' WHERE id = 1";
+    for (losing, remaining_keys, moved_keys) in [
         (
             "UPDATE users SET id = 3 - id WHERE id < 3; UPDATE users SET id = 9 WHERE id = 3",
-            "UPDATE users SET login = 'x' WHERE id = 1",
+            "1,2,9|1",
             "1,2,9|1",
         ),
-        (
-            "UPDATE users SET id = 9 WHERE id = 1; UPDATE posts SET id = 5",
-            "UPDATE users SET login = 'x' WHERE id = 1",
-            "2,3,9|5",
-        ),
+        // The cascade has written the moved post, so its key update is a part of the operation.
+        ("UPDATE users SET id = 9 WHERE id = 1; UPDATE posts SET id = 5", "1,2,3|1", "2,3,9|5"),
     ] {
         for (theirs, ours, side, opposite) in
             [(losing, winning, "ours", "theirs"), (winning, losing, "theirs", "ours")]
         {
-            for (ending, expected) in [
-                (format!("b resolve {opposite} => conflict\nb resolve {side}"), "1,2,3|1"),
-                (format!("b pull {opposite}"), moved_keys),
-            ] {
+            for (winner, expected, login) in
+                [(side, remaining_keys, "x"), (opposite, moved_keys, "NULL")]
+            {
                 let script = format!(
                     "b commit {ours}
                      a push {theirs}
-                     b pull {side} => conflict
-                     b conflicts => undone
-                     {ending}
+                     b pull {winner}
                      b sync
-                     remote {keys} => {expected}"
+                     remote {keys} => {expected}
+                     remote SELECT login FROM users WHERE name = 'ada' => {login}"
                 );
                 run_with_migration(&script, "a push");
                 let script =
@@ -68,12 +64,10 @@ fn restored_swap_does_not_give_a_child_to_another_row() {
          b pull ours
          b sync
          a commit UPDATE users SET id = 6 WHERE id = 1
-         a pull ours => conflict
-         a conflicts => foreign_key
-         a resolve ours => conflict
-         a resolve theirs => conflict
-         a resolve UPDATE posts SET author = 2 WHERE id = 2
+         a pull ours
          a sync
+         {AUTHORS} => 1|ada
+         a push INSERT INTO posts VALUES (2, 'second', 2)
          {AUTHORS} => 1|ada, 2|ada
          remote SELECT id, name FROM users => 2|ada, 3|cy, 6|bob"
     );
@@ -81,29 +75,54 @@ fn restored_swap_does_not_give_a_child_to_another_row() {
 }
 
 #[test]
-fn losing_insert_keeps_the_key_update_that_freed_its_key() {
+fn losing_insert_is_discarded_with_the_key_update_that_freed_its_key() {
     let losing =
         ["UPDATE users SET id = 9 WHERE id = 1", "INSERT INTO users VALUES (1, 'new', 'x')"];
     for side in ["ours", "theirs"] {
         let choice = format_choice(&losing, "UPDATE users SET login = 'x' WHERE id = 2", side);
-        let script =
-            format!("{choice}\nremote SELECT * FROM users => 2|bob|x, 3|cy|NULL, 9|ada|NULL");
-        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+        let expected = "remote SELECT * FROM users => 2|bob|x, 3|cy|NULL, 9|ada|NULL";
+        let script = format!(
+            "{choice}
+             remote SELECT * FROM users => 1|ada|NULL, 2|bob|x, 3|cy|NULL
+             b push {}
+             {expected}",
+            losing[0]
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+        for line in ["b choose", "remote SELECT"] {
+            run_with_migration(&script, line);
+        }
+        // A key has separate writes at each schema version.
+        let (first, others) = choice.split_once('\n').unwrap();
+        run_scenario(SCHEMA, ROWS, &format!("{first}\nall migrate\n{others}\n{expected}"));
     }
 }
 
 #[test]
-fn undone_swap_keeps_the_later_delete_of_a_child() {
+fn undone_swap_discards_the_later_delete_of_a_child_that_it_had_updated() {
     let (swap, delete) = ("UPDATE users SET id = 3 - id WHERE id < 3", "DELETE FROM posts");
-    for (losing, expected) in [
-        (&[swap, delete][..], ""),
-        (&[swap, delete, "INSERT INTO posts VALUES (1, 'new', 3)"], " => 1|cy"),
-        (&[swap, "DELETE FROM users WHERE name = 'ada'"], " => 1|ada"),
-    ] {
+    let winning = "UPDATE users SET login = 'x' WHERE id = 1";
+    for (later, expected) in
+        [(&[delete][..], ""), (&[delete, "INSERT INTO posts VALUES (1, 'new', 3)"], " => 1|cy")]
+    {
         for side in ["ours", "theirs"] {
-            let choice = format_choice(losing, "UPDATE users SET login = 'x' WHERE id = 1", side);
-            run_scenario_with_migrations(SCHEMA, ROWS, &format!("{choice}\n{AUTHORS}{expected}"));
+            let (choice, repeated) =
+                (format_choice(&[&[swap], later].concat(), winning, side), later.join("; "));
+            let script =
+                format!("{choice}\n{AUTHORS} => 1|ada\nb push {repeated}\n{AUTHORS}{expected}");
+            run_scenario_with_migrations(SCHEMA, ROWS, &script);
         }
+    }
+    let losing = [swap, "DELETE FROM users WHERE name = 'ada'"];
+    let format_script =
+        |side| format!("{}\n{AUTHORS} => 1|ada", format_choice(&losing, winning, side));
+    run_scenario_with_migrations(SCHEMA, ROWS, &format_script("theirs"));
+    run_scenario(SCHEMA, ROWS, &insert_migration(&format_script("ours"), 1));
+    // Another commit has written a key of the swap at its version, so an unattended `ours` stops.
+    for line_count in [2, 3, 7] {
+        let rounds = "b stop ours => existence: users 1\nb resolve ours\nb sync";
+        let script = format_script("ours").replace("b choose ours", rounds);
+        run_scenario(SCHEMA, ROWS, &insert_migration(&script, line_count));
     }
 }
 
@@ -127,11 +146,10 @@ fn choice_does_not_silently_subtract_a_deleted_child_again() {
          a publish CREATE TABLE totals (id INTEGER PRIMARY KEY, total INTEGER MERGE SUM); INSERT INTO totals SELECT 1, count(*) FROM posts
          a push DELETE FROM posts WHERE id = 2; UPDATE totals SET total = total - 1
          b migrate
-         b pull ours => conflict
-         b conflicts => undone";
+         b stop ours => existence: posts 2";
     for ending in [
         "b pull theirs\nb push DELETE FROM users WHERE id = 3",
-        "b resolve ours\nb push UPDATE totals SET total = total + 1",
+        "b resolve ours\nb SELECT total FROM totals => 0\nb push UPDATE totals SET total = total + 1",
     ] {
         let query = "remote SELECT total, (SELECT count(*) FROM users) FROM totals => 1|2";
         run_scenario(SCHEMA, ROWS, &format!("{script}\n{ending}\n{query}"));
@@ -202,12 +220,12 @@ fn child_of_a_winning_insert_is_not_reported() {
 }
 
 #[test]
-fn restored_cascade_that_replaces_a_later_assignment_is_reported() {
+fn restored_cascade_does_not_replace_a_later_assignment() {
     let schema = "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
         CREATE TABLE tasks (id INTEGER PRIMARY KEY,
           owner INTEGER REFERENCES users ON DELETE SET NULL ON UPDATE CASCADE)";
     let rows = "INSERT INTO users VALUES (1, 'Ada'), (2, 'Bob'); INSERT INTO tasks VALUES (1, 1)";
-    for (resolution, owner) in [("UPDATE tasks SET owner = 2", "Bob"), ("theirs", "Ada")] {
+    for ending in ["a pull ours\na sync", "a choose ours"] {
         let script = format!(
             "a commit UPDATE users SET id = 10 WHERE id = 1
             a push UPDATE tasks SET owner = 2
@@ -215,13 +233,9 @@ fn restored_cascade_that_replaces_a_later_assignment_is_reported() {
             b commit UPDATE users SET id = 20 WHERE id = 1
             b choose ours
             a commit INSERT INTO users VALUES (1, 'Eve')
-            a pull ours => conflict
-            a SELECT owner FROM tasks => 2
-            a conflicts => undone
-            a resolve {resolution}
-            a sync
+            {ending}
             fresh SELECT name FROM users ORDER BY id => Eve, Bob, Ada
-            fresh SELECT name FROM tasks JOIN users ON users.id = owner => {owner}"
+            fresh SELECT name FROM tasks JOIN users ON users.id = owner => Bob"
         );
         run_scenario(schema, rows, &script);
     }

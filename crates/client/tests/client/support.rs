@@ -128,6 +128,15 @@ impl Remote {
     /// Asserts that a sync of `clone` stops and changes no root hash. Returns the kind and the rows of each
     /// conflict, without generated keys.
     pub fn sync_until_conflict(&self, clone: &TestClone) -> String {
+        self.run_until_conflict(clone, || clone.try_sync().map(drop))
+    }
+
+    /// Like [`Self::sync_until_conflict`], for any command that merges.
+    pub fn run_until_conflict(
+        &self,
+        clone: &TestClone,
+        merge: impl FnOnce() -> anabranch_client::Result<()>,
+    ) -> String {
         let read_roots = || {
             let fresh = self.create_clone("roots");
             let roots = [clone.get_root(), fresh.get_root()];
@@ -135,7 +144,7 @@ impl Remote {
             roots
         };
         let roots = read_roots();
-        assert_fails(clone.try_sync(), ErrorCode::Conflict);
+        assert_fails(merge(), ErrorCode::Conflict);
         assert_eq!(read_roots(), roots);
         let format_row = |(table, key): &(String, Vec<(String, Value)>)| {
             let cells = key.iter().filter_map(|(_, value)| match value {

@@ -1,4 +1,4 @@
-//! An `ON DELETE` action ends when a resolution or a revert removes the last of its causes.
+//! The `ON DELETE` actions on a child of several parents, when a resolution or a revert undoes a delete.
 
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
 
@@ -18,15 +18,19 @@ const VOTED_AUTHORS: &str = "remote SELECT name FROM votes \
     JOIN comments ON comments.id = comment JOIN users ON users.id = author";
 
 #[test]
-fn child_returns_when_a_second_resolution_restores_its_other_parent() {
+fn child_that_a_resolution_has_deleted_does_not_return_with_its_other_parent() {
     let script = format!(
         "a commit DELETE FROM issues
          a push DELETE FROM users WHERE id = 1
          b commit UPDATE issues SET title = 'kept'
-         b choose ours
+         b stop ours => foreign_key: comments 1, users 1
+         b resolve DELETE FROM comments
+         b sync
          {VOTED_AUTHORS}
          c commit UPDATE users SET name = 'Eve' WHERE id = 1
          c choose ours
+         {VOTED_AUTHORS}
+         c push INSERT INTO comments VALUES (1, 1, 1); INSERT INTO votes VALUES (1, 1)
          {VOTED_AUTHORS} => Eve"
     );
     run_scenario_with_migrations(SCHEMA, ROWS, &script);
@@ -39,19 +43,24 @@ fn child_returns_to_a_parent_whose_key_was_updated_twice() {
          a commit DELETE FROM issues
          a push UPDATE users SET id = 4 WHERE id = 3
          b commit UPDATE issues SET title = 'kept'
-         b choose ours
+         b stop ours => foreign_key: comments 1, users 3
+         b resolve UPDATE comments SET author = 4
+         b sync
          {VOTED_AUTHORS} => Ada"
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
 
 #[test]
-fn child_stays_deleted_if_another_row_has_the_key_of_its_deleted_parent() {
+fn restored_child_does_not_pass_to_another_row_with_the_key_of_its_deleted_parent() {
     let script = "a commit DELETE FROM issues
          a commit DELETE FROM users WHERE id = 1
          a push INSERT INTO users VALUES (1, 'Eve')
          b commit UPDATE issues SET title = 'kept'
-         b choose ours
+         b stop ours => foreign_key: comments 1, users 1
+         b resolve DELETE FROM comments
+         b sync
+         remote SELECT name FROM users => Eve, Bob
          remote SELECT count(*) FROM comments => 0";
     run_scenario_with_migrations(SCHEMA, ROWS, script);
 }
@@ -65,10 +74,10 @@ fn revert_does_not_reveal_the_null_of_a_losing_delete() {
          b commit UPDATE users SET name = 'Eve' WHERE id = 1
          b choose ours
          a sync
+         a SELECT owner FROM tasks => 1
          a revert assignment
          a SELECT owner FROM tasks => 1
-         a revert HEAD
-         a sync
+         a push UPDATE tasks SET owner = 2
          remote SELECT owner FROM tasks => 2";
     run_scenario(SCHEMA, ROWS, script);
 }
@@ -86,13 +95,16 @@ fn null_that_won_a_conflict_ends_with_its_delete() {
 }
 
 #[test]
-fn winning_assignment_beside_an_edit_of_a_parent_merges_with_an_equal_one() {
+fn winning_assignment_conflicts_with_an_equal_one_that_overwrote_the_loser() {
     let script = "a push UPDATE tasks SET owner = NULL
          c sync
          b commit UPDATE users SET name = 'Eve' WHERE id = 2; UPDATE tasks SET owner = 2
          b pull ours
          b sync
-         c push UPDATE tasks SET owner = 2
+         c commit UPDATE tasks SET owner = 2
+         c stop => cell: tasks 1
+         c resolve theirs
+         c sync
          remote SELECT owner FROM tasks => 2";
     run_scenario(SCHEMA, ROWS, script);
 }
@@ -106,7 +118,9 @@ fn child_that_two_cascades_deleted_returns_with_its_other_parent() {
          a branch delete
          a sync
          b commit UPDATE issues SET title = 'kept'
-         b choose ours
+         b stop ours => foreign_key: comments 1, users 1
+         b resolve ours
+         b sync
          a sync
          a revert delete
          a sync
@@ -123,8 +137,10 @@ fn cascade_that_a_resolution_restored_ends_when_the_other_parent_returns() {
          b choose ours
          a commit DELETE FROM issues
          a branch delete
-         a choose ours
-         a revert delete
+         a stop ours => existence: users 1
+         a choose theirs
+         a push DELETE FROM issues
+         a revert HEAD
          a sync
          {VOTED_AUTHORS} => Eve"
     );
@@ -146,7 +162,10 @@ fn reference_returns_with_a_parent_that_a_later_round_restores() {
     let script = "a commit DELETE FROM issues
         a push DELETE FROM users
         b commit UPDATE issues SET title = 'new'; UPDATE votes SET score = 1
-        b choose ours
+        b stop ours => foreign_key: comments 1, users 1; foreign_key: issues 1, users 1; foreign_key: issues 2, users 2
+          b resolve ours users 1
+          b resolve UPDATE issues SET owner = NULL WHERE id = 2
+          b sync
         remote SELECT id FROM users => 1
         remote SELECT id, title, owner FROM issues ORDER BY 1 => 1|new|1, 2|new|NULL";
     run_scenario(schema, rows, script);

@@ -30,7 +30,7 @@ impl Choice<'_> {
         match conflict.kind {
             // Only as many writes lose as the constraint requires.
             ConflictKind::Check => Ok(Causes::default()),
-            _ if !conflict.causes.is_empty() => self.select_named_causes(conflict),
+            _ if !conflict.causes.is_empty() => self.select_named_causes(conflict, rows),
             ConflictKind::Unique => self.find_unique_causes(conflict, rows),
             ConflictKind::ForeignKey => self.find_reference_causes(conflict, rows),
             _ => Ok(Causes::default()),
@@ -39,7 +39,7 @@ impl Choice<'_> {
 
     /// The first cause with losing writes loses. If that is a cell, the row's other conflicting cells
     /// would follow one by one, so they lose with it.
-    fn select_named_causes(&self, conflict: &Conflict) -> Result<Causes> {
+    fn select_named_causes(&self, conflict: &Conflict, rows: &Snapshot) -> Result<Causes> {
         let (mut losing, mut is_column_decided) = (Vec::<WriteTarget>::new(), false);
         for target in &conflict.causes {
             // Each column of a `cell` conflict starts with its cell at the conflict's version.
@@ -54,7 +54,22 @@ impl Choice<'_> {
                 is_column_decided = true;
             }
         }
-        Ok(Causes { losing, targets: conflict.causes.clone(), parent_action: None })
+        let mut causes = Causes { losing, targets: conflict.causes.clone(), parent_action: None };
+        if let (ConflictKind::ForeignKey | ConflictKind::ReusedKey, [child, ..]) =
+            (conflict.kind, &conflict.rows[..])
+        {
+            // A child that a choice has restored has no write among the causes.
+            let columns = list_named_columns(conflict, rows)?;
+            let (cells, keys) = self.list_path_targets(conflict.version, child, Some(&columns))?;
+            let is_parent =
+                |target: &WriteTarget| !cells.contains(target) && !keys.contains(target);
+            causes.parent_action =
+                causes.losing.iter().any(is_parent).then_some(ForeignKeyAction::NoAction);
+            causes
+                .targets
+                .extend(keys.into_iter().filter(|key| self.resolution.restores.contains_key(key)));
+        }
+        Ok(causes)
     }
 
     /// One row keeps the value: a row that the losing side has not given it, or else the one that it

@@ -11,21 +11,8 @@ use anabranch_table::{ForeignKeyAction, Snapshot};
 use super::causes::Causes;
 use super::restore::Discard;
 use super::sides::Sides;
-use super::{ConflictedMerge, Resolution, Side};
-use crate::stamp::Stamp;
+use super::{ConflictOrigin, ConflictedMerge, Resolution, Side};
 use crate::{Conflict, ConflictKind, Result, WriteTarget};
-
-/// How a conflict relates to the resolution so far.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ConflictOrigin {
-    /// The writes of the two sides conflict by themselves, although a discarded write may have hidden that.
-    Sides,
-    /// The same winner completes its choice: the losing writes build on a discarded write.
-    Dependency,
-    /// The winner would discard writes that no conflict between the sides names: the resolution has
-    /// caused the conflict, only a search finds its cause, or the cause takes unrelated writes along.
-    SideEffect,
-}
 
 /// Reads what `winner` must discard, given the choices so far.
 #[derive(Clone, Copy)]
@@ -184,6 +171,28 @@ impl Choice<'_> {
         self.resolution.has_losing(self.sides, self.get_loser(), target)
     }
 
+    /// Increments do not build on each other. If the sides disagree on some of them, only the losing
+    /// side's amendments and corrections of their cell lose.
+    fn spare_increments(&self, conflict: &Conflict, mut decision: Decision) -> Result<Decision> {
+        for Discard { target, .. } in std::mem::take(&mut decision.discards) {
+            let (history, mut commits) = (self.sides.read_target(&target)?, Vec::new());
+            if conflict.kind == ConflictKind::Cell && history.is_sum() && history.is_disputed() {
+                let plain = history.list_writes().filter(|it| !it.write.kind.is_resolution());
+                let writers: HashSet<_> = plain.map(|it| it.stamp.id).collect();
+                let losing =
+                    self.resolution.list_losing(self.sides, self.get_loser(), &target, &history);
+                commits.extend(
+                    losing.iter().map(|it| it.id).filter(|id| !writers.contains(id)).map(Some),
+                );
+            }
+            commits.extend(commits.is_empty().then_some(None));
+            decision.discards.extend(
+                commits.into_iter().map(|commit| Discard { target: target.clone(), commit }),
+            );
+        }
+        Ok(decision)
+    }
+
     /// Returns the decision of each of `conflicts`, which `rows` have.
     fn list_decisions(&self, conflicts: &[Conflict], rows: &Snapshot) -> Result<Vec<Decision>> {
         let mut decisions = Vec::with_capacity(conflicts.len());
@@ -192,95 +201,14 @@ impl Choice<'_> {
                 !conflict.consequences.is_empty() && self.winner == self.sides.merge.incoming_side;
             decisions.push(match accepts_consequences {
                 true => Decision { accepts_consequences, ..Decision::default() },
-                false => self.find_causes(conflict, rows)?.into(),
+                false => {
+                    self.spare_increments(conflict, self.find_causes(conflict, rows)?.into())?
+                }
             });
         }
         let open = conflicts.iter().zip(&mut decisions);
         let open = open.filter(|(_, it)| it.discards.is_empty() && !it.accepts_consequences);
         self.search_row_writes(open.collect(), rows)?;
         Ok(decisions)
-    }
-
-    /// Keeps those of `decided` whose origins `is_kept` accepts.
-    pub fn retain_origins(
-        &self,
-        decided: &mut Vec<(&Conflict, Decision)>,
-        is_kept: impl Fn(ConflictOrigin) -> bool,
-    ) -> Result<()> {
-        for (conflict, decision) in std::mem::take(decided) {
-            if is_kept(self.find_origin(conflict, &decision)?) {
-                decided.push((conflict, decision));
-            }
-        }
-        Ok(())
-    }
-
-    fn find_origin(&self, conflict: &Conflict, decision: &Decision) -> Result<ConflictOrigin> {
-        let Self { sides, resolution, winner } = *self;
-        if decision.needs_search {
-            return Ok(ConflictOrigin::SideEffect);
-        }
-        let (loser, mut discarded, mut is_caused) = (self.get_loser(), Vec::new(), false);
-        for target in &decision.targets {
-            let Some(restore) =
-                resolution.restores.get(target).filter(|it| it.loser == Some(loser))
-            else {
-                continue;
-            };
-            let history = sides.read_target(target)?;
-            is_caused = true;
-            // A row that has lost a key change still exists, and no conflict has named this key.
-            let has_moved_row = !resolution.contains(target.version, &target.row)
-                && history.list_writes().any(|it| {
-                    it.is_key_change() && !it.is_delete() && restore.is_discarded(&it.stamp)
-                });
-            let stamps = sides.list_exclusive(loser, &history).into_iter();
-            discarded
-                .extend(stamps.filter(|it| restore.is_discarded(it) && !has_moved_row).cloned());
-        }
-        // The removal of a parent is a decision of its own, unless its commit removed the child too.
-        let needs_discarded_write = |stamp: &&Stamp| match decision.parent_action {
-            Some(_) => discarded.iter().any(|it| it.id == stamp.id),
-            None => discarded.iter().any(|it| stamp.includes(it)),
-        };
-        let mut is_dependent = !decision.discards.is_empty();
-        for Discard { target, .. } in &decision.discards {
-            if resolution.collect_operation(sides, loser, target)?.has_unrelated_writes {
-                return Ok(ConflictOrigin::SideEffect);
-            }
-            let history = sides.read_target(target)?;
-            let losing = resolution.list_losing(sides, loser, target, &history);
-            is_dependent &= losing.iter().all(needs_discarded_write);
-        }
-        match decision.parent_action.filter(|_| !is_dependent) {
-            _ if !is_caused => return Ok(ConflictOrigin::Sides),
-            // That removal would have left the child in its table.
-            Some(ForeignKeyAction::SetNull | ForeignKeyAction::SetDefault) => {
-                return Ok(ConflictOrigin::SideEffect);
-            }
-            // It would have conflicted with the write for which a child has returned.
-            Some(_)
-                if decision.targets.iter().any(|it| resolution.contains(it.version, &it.row)) =>
-            {
-                return Ok(ConflictOrigin::Sides);
-            }
-            Some(_) => return Ok(ConflictOrigin::SideEffect),
-            None => {}
-        }
-        let mut has_winning_write = false;
-        for target in decision.targets.iter().filter(|it| sides.is_amendable(it.version)) {
-            has_winning_write |=
-                !sides.list_exclusive(winner, &sides.read_target(target)?).is_empty();
-        }
-        // A value that violates a constraint does not need the write that had replaced the other one.
-        let is_about_values = matches!(
-            conflict.kind,
-            ConflictKind::Unique | ConflictKind::Check | ConflictKind::Migration
-        );
-        Ok(match (is_dependent && !is_about_values, has_winning_write) {
-            (true, _) => ConflictOrigin::Dependency,
-            (false, true) => ConflictOrigin::Sides,
-            (false, false) => ConflictOrigin::SideEffect,
-        })
     }
 }

@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use anabranch_table::{Row, RowChange, Snapshot, TableId, find_violations};
 use itertools::Itertools;
 
-use super::choice::{Choice, ConflictOrigin, Decision};
+use super::choice::{Choice, Decision};
 use super::sides::Sides;
-use super::{Resolution, Side};
+use super::{ConflictOrigin, Resolution, Side};
 use crate::history::get_table;
 use crate::merge::DecodedWrite;
 use crate::{Conflict, Result, RowDelta, WriteTarget};

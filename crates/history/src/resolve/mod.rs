@@ -11,6 +11,7 @@ mod compaction;
 mod dependents;
 mod duplicates;
 mod flatten;
+mod origins;
 mod recovery;
 mod recovery_order;
 mod restore;
@@ -26,9 +27,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anabranch_table::{Row, RowId, SchemaVersion};
 use serde::{Deserialize, Serialize};
 
-pub use self::choice::ConflictOrigin;
 use self::duplicates::Moves;
 pub use self::duplicates::compute_copy_identity;
+pub use self::origins::ConflictOrigin;
 use self::restore::{Restore, list_amendments};
 pub use self::rounds::{ResolveOptions, ResolvedMerge};
 pub use self::separation::SeparationOptions;

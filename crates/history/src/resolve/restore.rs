@@ -101,7 +101,7 @@ impl Restore {
                     let mut amendments = amended.into_iter().flat_map(|it| it.get_amendments());
                     if target.column.is_none() && amendments.any(|it| self.is_discarded(&it.0)) {
                         let retraction = RestoredWrite::new(write, target, AmendmentKind::Retract);
-                        let is_contested = self.is_discarded(&write.stamp);
+                        let is_contested = self.is_discarded(&write.stamp) && !write.is_delete();
                         writes.push(RestoredWrite { is_contested, ..retraction });
                     }
                 }
@@ -142,13 +142,13 @@ fn get_status(amended: Option<&AmendedWrite>, has_seen: impl Fn(&Stamp) -> bool)
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Discard {
     pub target: WriteTarget,
-    /// The commit of the only increment to discard. Without it, all that the losing side did is lost.
-    pub increment: Option<CommitId>,
+    /// In a `MERGE SUM` cell, the only commit that loses. Without it, all of the losing side's do.
+    pub commit: Option<CommitId>,
 }
 
 impl From<WriteTarget> for Discard {
     fn from(target: WriteTarget) -> Self {
-        Self { target, increment: None }
+        Self { target, commit: None }
     }
 }
 
@@ -256,7 +256,7 @@ impl Resolution {
         let mut targets = Vec::new();
         let mut increments = BTreeMap::<_, Vec<_>>::new();
         for discard in discards {
-            match discard.increment {
+            match discard.commit {
                 Some(commit) => increments.entry(&discard.target).or_default().push(commit),
                 None => {
                     let operation = self.collect_operation(sides, loser, &discard.target)?;

@@ -154,7 +154,7 @@ impl Sides<'_> {
         Ok(index.get(target).cloned())
     }
 
-    fn read_commit(&self, stamp: &Stamp) -> Result<Commit> {
+    pub fn read_commit(&self, stamp: &Stamp) -> Result<Commit> {
         let ConflictedMerge { history, branch, .. } = *self.merge;
         match stamp.position.checked_sub(branch.end_position) {
             Some(index) => Ok(self.incoming.commits[index as usize].commit.clone()),

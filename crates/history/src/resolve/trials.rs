@@ -46,7 +46,7 @@ impl<'a> Search<'a> {
     /// Returns the number of candidates to discard in the next trial, unless the search has ended.
     fn get_next_count(&self) -> Option<usize> {
         let (low, total) = (self.min_count, self.candidates.len());
-        let is_increment = self.candidates.first().is_some_and(|it| it.increment.is_some());
+        let is_increment = self.candidates.first().is_some_and(|it| it.commit.is_some());
         match self.sufficient_count {
             Some(high) => (low < high).then_some(low.midpoint(high)),
             None if low > total => None,
@@ -159,8 +159,8 @@ impl Choice<'_> {
                 let net_change: i128 = increments.iter().map(|it| get_difference(it, target)).sum();
                 increments.retain(|it| get_difference(it, target).signum() == net_change.signum());
                 let create_discard = |write: &DecodedWrite| {
-                    let increment = Some(write.stamp.id);
-                    (write.stamp.position, Discard { target: target.clone(), increment })
+                    let commit = Some(write.stamp.id);
+                    (write.stamp.position, Discard { target: target.clone(), commit })
                 };
                 candidates.extend(increments.iter().map(|write| create_discard(write)));
                 if increments.len() == losing.len() {

@@ -15,7 +15,8 @@ The conflict names only the deleted row, at its old version. No lineage leads fr
 
 ## Fix
 
-None yet.
+The guard compares rows and not keys. Both deletes removed the same row, so they merge, and the later insert is another row that the late
+delete never addressed. There is no conflict left to win.
 
 ## Attempts that failed
 
@@ -27,4 +28,4 @@ None.
 
 ## Tests
 
-`migration/ours_delete_is_refused_against_reinsert_after_rekey`, an expected failure.
+`migration/ours_delete_is_refused_against_reinsert_after_rekey`.

@@ -15,7 +15,7 @@ The first pull of a copy settles its inherited commits, so both clones resolve t
 
 ## Fix
 
-None.
+No commit counts as private any more. [Every choice confirms its winner](choice-loop.md), so the second sync reports a conflict.
 
 ## Attempts that failed
 
@@ -27,4 +27,4 @@ None.
 
 ## Tests
 
-`merge/opposite_resolutions_lose_both_writes_after_pull_of_copy` is an expected failure.
+`merge/opposite_resolutions_lose_both_writes_after_pull_of_copy`.

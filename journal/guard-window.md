@@ -18,25 +18,23 @@ therefore restated as a difference between views, which needs only the writes th
 |---|---|---|
 | An update's inserts are among those of the present or a removed row | No key write that was in effect for its author is retracted | An unseen insert or removal already violates rule 2 or rule 4 |
 | The removers of each row together had exactly its writes | Of the removals that an update's author lacked, one had the update. None had a retracted one | A later remover's author had a state without conflicts, so the first removers had the update too |
-| Equal inserts had the same earlier writes | They had the same writes within the window | An earlier difference would have been a conflict in the log. Two reinserts are the exception, and extend the window |
+| Equal inserts had the same earlier writes | They had the same writes within the window | An earlier difference would have been a conflict in the log. |
 | A late insert joins only the first insert of a key, which needs the whole version | The insert had no base row | An earlier write to the key is checked too, and conflicts first |
 | The base row has the same inserts | The key writes on the author's path have the same status | A deeper key counts only if the row above it was not inserted |
 
-So the plan's lookup of `E` for a whole version was not needed. The window grows in three cases:
+So the plan's lookup of `E` for a whole version was not needed. The window grows in two cases:
 
 | Case | Window |
 |---|---|
 | An incoming commit amends a write, or has missed an amendment | The prefixes of the amending commit and of the newest writes to the key. Retracting one of two removals exposes an update that only it had |
 | That changes a status | Also the prefix of the amended commit |
-| Two concurrent reinserts | The prefixes of both |
 
-Each extension was switched off in turn. The oracle found none of the four changes in 600 histories of its `resolutions`
-mix. So
-[guard.rs](../crates/history/tests/history/guard.rs) has a fixed history for the amended commit, for the newest key writes and
-for the reinserts, and each fails without its extension. The first versions of two of them did not: they ended with a
-plain delete, which the evaluation cannot combine with an update either. They now end with a reinsert. That also showed that a second
-read, from the prefixes of all key writes that the first had found, was never needed. The prefix of the amending commit has only an argument: a
-confirmation is a newest commit of its cell, and its author may have missed the retraction of another write to it.
+Each extension was switched off in turn. The oracle noticed none in 600 histories of its `resolutions` mix. A fixed history in
+[guard.rs](../crates/history/tests/history/guard.rs) fails without the prefix of the amended commit. Its first version did not: it
+ended with a plain delete, which the evaluation cannot combine with an update either. For that reason the prefixes of the newest
+key writes only let the conflict name the update. The prefix of the amending commit has only an argument: a confirmation is a
+newest commit of its cell, and its author may have missed the retraction of another write to it. A second read, from the
+prefixes of all key writes that the first had found, was never needed and is gone.
 
 A key change over a changed base row reads the version's writes to that key, to learn whether it moved the base row.
 
@@ -81,6 +79,10 @@ version's delete of that row, and lose the write that it has just made.
 - Two attempts to extend that acceptance to moved rows hid real conflicts. One compared with the runs of the
   branch before the merge, which replay leaves behind (19 of 2,000 generated histories). The other took a log entry's base for
   the merged one although the branch had not reached that version.
+- The same happened if a late update had made the migration drop the row, and was then retracted (generated seeds 217 and
+  1754). A state now accepts a violation with an older version only if its base had the row too.
+- The model let two equal reinserts become one row, which needed a third extension of the window. A model tester saved one
+  row in two clones by a delete and an insert, and its unchanged `SUM` cell doubled. Two reinserts now conflict.
 - A late change of a backfilled count was added to a row that had been deleted and inserted again. The old rules gave −1.
 - The rules are not invariant under an unrelated migration. 104 of 1,000 histories of
   [that test](../crates/history/tests/history/unrelated_migration.rs) differed. In all of them both sides had inserted or

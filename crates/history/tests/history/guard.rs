@@ -208,14 +208,12 @@ fn merge_revert_on_tip(database: &Database, commit: &Commit) -> Outcome {
 }
 
 #[test]
-fn discarding_one_of_two_removals_exposes_the_update_that_only_it_had() {
+fn discarding_one_of_two_deletes_exposes_the_update_that_only_it_had() {
     let start = create_database(&[INSERT]);
     let updated = start.execute(INCREMENT);
-    for sql in [DELETE, "DELETE FROM t; INSERT INTO t (id) VALUES (1)"] {
-        let removal = updated.commit(sql);
-        let removed = updated.merge(removal.clone()).merge(start.commit(sql));
-        assert_eq!(merge_revert_on_tip(&removed, &removal), Err(vec![Existence]));
-    }
+    let delete = updated.commit(DELETE);
+    let deleted = updated.merge(delete.clone()).merge(start.commit(DELETE));
+    assert_eq!(merge_revert_on_tip(&deleted, &delete), Err(vec![Existence]));
 }
 
 #[test]
@@ -228,21 +226,14 @@ fn discarding_a_late_delete_exposes_its_update_to_a_newer_delete() {
 }
 
 #[test]
-fn reinserts_conflict_if_only_one_author_had_an_earlier_reinsert() {
-    let format_reinsert =
-        |views| format!("{DELETE}; INSERT INTO t (id, views) VALUES (1, {views})");
-    let start = create_database(&[INSERT]);
-    let [first, second] = [1, 2].map(|nonce| create_author(&start, &[&format_reinsert(5)], nonce));
-    // This author has pulled the first reinsert, which therefore precedes its window.
-    let third = create_author(&first.database, &[&format_reinsert(7)], 3);
-    for is_complete in [false, true] {
-        let batches = [second.commits.clone(), third.commits.clone()];
-        assert_eq!(
-            merge_batches(&first.database, &batches[..1], is_complete).unwrap(),
-            "1 NULL 10 NULL"
-        );
-        assert_eq!(merge_batches(&first.database, &batches, is_complete), Err(vec![Existence]));
-    }
+fn equal_reinserts_conflict_instead_of_adding_up_a_copied_counter() {
+    let save = "DELETE FROM t; INSERT INTO t (id, title, views, peak) VALUES (1, 'b', 1, 1)";
+    assert_eq!(merge_statements(&[INSERT], &[save], &[save]), Err(vec![Existence]));
+}
+
+#[test]
+fn equal_updates_merge() {
+    assert_eq!(merge_statements(&[INSERT], &[RETITLE], &[RETITLE]).unwrap(), "1 b 1 1");
 }
 
 #[test]

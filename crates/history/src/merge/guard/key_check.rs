@@ -165,7 +165,8 @@ impl<'a> KeyCheck<'a> {
             }
             None => true,
         };
-        is_content_unique && !insert.is_key_change()
+        // A reinsert may have copied the counters of the removed row, which would count twice.
+        is_content_unique && !insert.is_key_change() && !insert.is_row_removal()
     }
 
     /// Returns whether `insert` may become one row with another insert, which has put `row` there.

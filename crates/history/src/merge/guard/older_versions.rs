@@ -325,7 +325,7 @@ impl<'a> KeyCheck<'a> {
     /// come from unseen inserts into the same table, and have no update that a merge rule cannot combine.
     fn check_late_insert(&mut self, write: TargetWrite, base_path: &[OlderKey]) -> Result<()> {
         let Some((base_row, _)) = self.base else { return Ok(()) };
-        let (mut has_insert, mut can_join) = (false, !write.write.is_row_removal());
+        let (mut has_insert, mut can_join) = (false, true);
         let mut updates = Vec::new();
         for older in base_path {
             let key_writes =

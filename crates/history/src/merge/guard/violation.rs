@@ -99,9 +99,11 @@ impl KeyCheck<'_> {
                 status != WriteStatus::Disputed && status == witness.get_status(|_| true)
             })
         };
+        // The writes of older versions reach a row only while the base has it.
+        let needs_base_row = violation.depends_on_base || !self.older_histories.is_empty();
         let end_position = self.rows.reader.branch.end_position;
         if exists_in(&|stamp| stamp.position < end_position)
-            && !(violation.depends_on_base && self.is_base_changed()?)
+            && !(needs_base_row && self.is_base_changed(violation.depends_on_base)?)
         {
             return Ok(true);
         }
@@ -112,23 +114,23 @@ impl KeyCheck<'_> {
         if resolutions.map(|write| &write.stamp).any(|it| exists_in(&|stamp| it.includes(stamp))) {
             return Ok(true);
         }
-        // The base row that another log had is unknown, so only writes can show that it was the same.
-        let has_older_witness = !violation.depends_on_base || violation.witnesses.len() > 1;
         let mut merged = self.rows.reader.merged_commits.iter();
         Ok(merged.any(|commit| {
             exists_in(&|stamp| commit.includes(stamp))
-                && (has_older_witness || self.rows.has_all_older_writes(commit))
+                && (!needs_base_row || self.rows.has_all_older_writes(commit))
         }) && !self.rows.has_graft(violation.witnesses.iter().map(|it| it.stamp))?)
     }
 
-    /// Returns whether this merge has changed the base row.
-    fn is_base_changed(&self) -> Result<bool> {
+    /// Returns whether this merge has added or removed the base row or, with `compares_cells`, changed it.
+    fn is_base_changed(&self, compares_cells: bool) -> Result<bool> {
         let (rows, version) = (self.rows, self.key.version);
         if !rows.reader.branch.versions.contains_key(&version) {
             return Ok(true);
         }
         let base = BaseView::new(rows.history, rows.reader.branch, version, self.table)?;
-        Ok(base.get_row(&self.key.row.key)?.as_ref() != self.base)
+        let previous = base.get_row(&self.key.row.key)?;
+        Ok(previous.is_some() != self.base.is_some()
+            || (compares_cells && previous.as_ref() != self.base))
     }
 }
 

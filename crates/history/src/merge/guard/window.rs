@@ -29,8 +29,8 @@ impl KeyHistory {
 }
 
 impl RowMerger<'_> {
-    /// Checks the writes to `key`, of which `history` has `extent`. Only an amendment or a pair of
-    /// reinserts makes it read more of them.
+    /// Checks the writes to `key`, of which `history` has `extent`. Only an amendment makes it read
+    /// more of them.
     pub(in crate::merge) fn guard_row(
         &self,
         table: &TableSchema,
@@ -61,15 +61,12 @@ impl RowMerger<'_> {
     ) -> Result<Option<KeyHistory>> {
         let end_position = self.reader.branch.end_position;
         let incoming = history.writes.iter().filter(|it| it.stamp.position >= end_position);
+        if !history.has_new_amendments(end_position) {
+            return Ok(None);
+        }
         let key_writes =
             Vec::from_iter(history.list_key_writes().filter(TargetWrite::is_effective));
         let newest = find_heads(key_writes.iter(), |it| it.get_stamp());
-        // Two reinserts merge only if their authors had the same writes, also before the window.
-        let reinserts =
-            newest.iter().filter(|it| it.write.is_row_removal() && !it.write.is_delete());
-        if reinserts.count() < 2 && !history.has_new_amendments(end_position) {
-            return Ok(None);
-        }
         let amending = history.amended.iter().flat_map(AmendedWrite::list_commits);
         let changed = history.amended.iter().filter(|it| it.has_changed_since(end_position));
         // A change of status can expose what the remaining writes to the key did not have.

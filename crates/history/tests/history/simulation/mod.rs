@@ -264,11 +264,9 @@ impl Simulation {
 
 /// The seeds that `journal/bug-open-generated-histories.md` describes, each with a part of its panic message.
 const EXPECTED_FAILURES: &[(usize, &str)] = &[
-    (217, "left: {Conflict { kind: Existence, rows: {(1, [Integer(1)])}"),
     (385, "redirects [((2, (5, [Integer(1)])), 9)]"),
     (1122, "the consequences are {}, expected"),
     (1629, "left: {Conflict { kind: Cell, rows: {(1, [Uuid([78, 200"),
-    (1754, "left: {Conflict { kind: Existence, rows: {(1, [Integer(2)])}"),
 ];
 
 #[test]

@@ -151,7 +151,10 @@ impl Log {
         (left.kind, left.target) == (right.kind, right.target)
             && !left.is_key_change()
             && !right.is_key_change()
-            && (left.kind == Kind::Delete || self.is_equal_insert(first, &right.values, second))
+            && (left.kind == Kind::Delete
+                || (left.seen_row.is_none()
+                    && right.seen_row.is_none()
+                    && self.is_equal_insert(first, &right.values, second)))
             && differences == [first, second].into()
             && left.seen_base_row.is_some() == right.seen_base_row.is_some()
     }

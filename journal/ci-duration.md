@@ -45,7 +45,7 @@ The checkout of these runs had no history, so the source under test stood in for
 the merge engine was being replaced: seven or eight tests failed in each, and one script in two. The failures that differed between the runs were a test and a script of one
 real bug, which 514f5c70 fixed. No other result differed.
 
-The two last builds ended 110 s after everything else in their phase, because they had a low priority while the tests ran. They now have the normal one. That change was not timed.
+The two last builds ended 110 s after everything else in their phase, because they had a low priority while the tests ran. They now have the normal one.
 
 | Change | Gain |
 |---|---|
@@ -64,6 +64,8 @@ The scripts and the clones that replace files stay on the disk, because a tmpfs 
 | The request fuzzer tried five clusters, and the test of a damaged leader fifteen | Each runs on one cluster and asserts that no election happened. The latter waits until the leader has purged its log, so its follower must install a checkpoint |
 | A counter gave out the seeds of the crash tests in the order of their threads | The fault and the step give the seed |
 
+With a load average of about 170 on 32 cores, the fuzzer and the test of the damaged leader each passed 20 of 20 runs.
+
 Raising both election timeouts would have delayed the first election of every test cluster by seconds. Only the maximum is raised: a follower waits for it after each
 message of its leader, while a new cluster elects after a random delay from the unchanged minimum upwards. Two constants of 500 ms, for the read barrier and for
 status calls between nodes, would have defeated the setting on distant nodes, so they follow the election timeout.
@@ -79,7 +81,10 @@ unused one was removed. Three scripts whose outcome depends on a race keep both.
 | Scripts | Before | Now |
 |---|---|---|
 | Three in which a command that waits for the remote must not block a commit | The commit takes at most 3 s | The commit never sleeps, which strace checks. All three fail on a binary that has their bug |
-| Three that compare the cost of two statements | A ratio of CPU times, with a noise floor of 100 ms | The same ratio of instruction counts from Valgrind, without a floor |
+| Three that compare the cost of two statements | A ratio of CPU times, with a noise floor of 100 ms | The same ratio of instruction counts from Valgrind, without a floor. All three fail on the parent of ff1b2f37, which has their bugs |
+
+Instruction counts alone were wrong for one of them. On the binary with its bug, `check_with_computed_pattern_is_slow` passed, while the former script measured 4.8 times
+the CPU time. The bug mapped a stack for each row, which is the kernel's work. The script now compares the system calls too.
 
 The other scripts that assert a duration are unchanged, and run in the idle phase. Most require that one push does not stall another database. The CPU time of the
 node is no substitute, because expensive work outside the pipeline is allowed, and that of the pipeline's thread would miss a stall on a lock. Hardware counters were not available on the virtual machines.

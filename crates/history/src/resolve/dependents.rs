@@ -57,6 +57,9 @@ impl Choice<'_> {
         rows: &Snapshot,
         mut discarded: Vec<WriteTarget>,
     ) -> Result<Option<Vec<TableChanges>>> {
+        if discarded.iter().any(|target| target.version != rows.schema.version) {
+            return Ok(None);
+        }
         // A key precedes its cells, so a row returns before its cells do.
         discarded.sort();
         let mut tables = BTreeMap::<_, Vec<_>>::new();
@@ -77,8 +80,8 @@ impl Choice<'_> {
         Ok(Some(Vec::from_iter(tables)))
     }
 
-    /// Returns `row` as it was before the losing writes of `target`. Returns `None` unless those are at
-    /// the version of `rows`, and the first of them descends from all other writes, none of which is amended.
+    /// Returns `row` as it was before the losing writes of `target`. Returns `None` unless the first of
+    /// them descends from all other writes, none of which is amended.
     fn undo_writes(
         &self,
         rows: &Snapshot,
@@ -87,10 +90,7 @@ impl Choice<'_> {
     ) -> Result<Option<Option<Row>>> {
         let (sides, history) = (self.sides, self.sides.read_target(target)?);
         let mut amendments = history.list_amended().flat_map(|it| it.get_amendments());
-        if target.version != rows.schema.version
-            || history.is_sum()
-            || amendments.any(|(stamp, _)| !sides.is_resolving(stamp))
-        {
+        if history.is_sum() || amendments.any(|(stamp, _)| !sides.is_resolving(stamp)) {
             return Ok(None);
         }
         let (losing, others): (Vec<_>, Vec<_>) = history

@@ -112,8 +112,8 @@ impl Merging<'_> {
         self.has_refused_choice = true;
         let message =
             format!("{message}; no write of the retired schema version {version} can be discarded");
-        let hint = "choose the other side; if that is refused too, run `anabranch merge --abort` and \
-            then `anabranch sync`";
+        let hint = "choose the other side; if that is refused too, run `anabranch merge --abort`, then \
+            `anabranch sync` on the default branch, and merge any other branch into that one";
         Error::refuse_with_hint(ErrorCode::Conflict, message, hint)
     }
 

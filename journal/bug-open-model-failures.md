@@ -2,17 +2,24 @@
 
 ## Who found it
 
-The command model, after it was changed to rely on the writes that a resolution lists. A model read the minimized histories, and
+The two models, after they were changed to rely on the writes that a resolution lists. A model read the minimized histories, and
 inferred the causes from them.
 
 ## How it showed
 
-| Seed | Failure |
+| History in `model/tokens/open_bugs` | Failure |
+|---|---|
+| `concurrent_cascades_cannot_be_reverted` | Two clones update a row and then delete it by different cascades. None of the four commits can be reverted |
+| `ours_is_refused_for_reference_to_reused_key` | `ours` is refused for a new child whose parent a late commit has moved, after another row has taken the key |
+
+| Seed of the command model | Failure |
 |---|---|
 | 24, 1101 | `ours` supersedes a write of a retired version, and lists nothing |
 | 45 | One side has confirmed a write that the other has reverted. `resolve --sql` of that cell succeeds, and the conflict remains |
 | 141 | `resolve --sql` in a branch merge at a retired version hints at `sync`, which does not help |
 | 177 | `--on-conflict theirs` stops a branch merge at a consequence of a migration |
+| 299 | `ours` discards the other side's newest write to a cell, and reveals its write at an older version instead of ours |
+| 355 | Both sides have reverted an identical row. Their merge conflicts, and `ours` leaves one row too many |
 | 192 | A delete conflicts with a delete and a reinsert, but merges with them if a migration precedes the reinsert |
 | 966 | A choice against a `MAX` cell discards a later write to it only if that has the same schema version |
 | 1344 | A conflict that a later delete has made obsolete is reported only if a migration precedes that delete |
@@ -39,4 +46,4 @@ None.
 
 ## Tests
 
-`commands_that_meet_open_bugs_still_fail` and `an_undone_move_still_depends_on_an_unrelated_migration`.
+`edits_that_meet_open_bugs_still_fail`, `commands_that_meet_open_bugs_still_fail` and `an_undone_move_still_depends_on_an_unrelated_migration`.

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use anabranch_client::{ConflictKind, ConflictReport, ListedWrite, Side, Value, WriteListing};
+use itertools::Itertools;
 
 use super::ledger::Effect;
 use super::schema::WriteId;
@@ -14,6 +15,7 @@ pub struct Choices {
     our_writes: BTreeSet<WriteId>,
     their_writes: BTreeSet<WriteId>,
     pub winners: Vec<Side>,
+    has_sql: bool,
     /// The updates that have lost, and must not be visible after the merge.
     defeated: BTreeSet<WriteId>,
     /// The writes whose cells `resolve --sql` has written, or whose rows a migration may drop.
@@ -38,6 +40,7 @@ impl User<'_> {
             our_writes: self.read_contents()?.receipts,
             their_writes: their_writes.clone(),
             winners: Vec::new(),
+            has_sql: false,
             defeated: BTreeSet::new(),
             overruled: BTreeSet::new(),
             repeated: BTreeSet::new(),
@@ -53,6 +56,7 @@ impl User<'_> {
         is_sql: bool,
     ) {
         choices.winners.push(winner);
+        choices.has_sql |= is_sql;
         for conflict in conflicts.iter().filter(|it| it.kind == ConflictKind::Migration) {
             let (rows, writes) =
                 (self.record.list_named_rows(conflict), &self.record.ledger.writes);
@@ -104,12 +108,14 @@ impl User<'_> {
             });
             let ids = Vec::from_iter(ids);
             self.record.transcript.push(format!("    discarded {ids:?}, {listed}"));
-            if let Some(id) = ids.iter().find(|&&id| choices.is_winning(id) && !is_decided(id)) {
+            // For a conflict of keys, `--sql` first chooses the side whose row is shown.
+            let is_winning = |&&id: &&WriteId| choices.is_winning(id) && !is_decided(id);
+            if let Some(id) = ids.iter().find(is_winning).filter(|_| !choices.has_sql) {
                 return Err(format!("discarded write of the winner: write {id}, {listed}"));
             }
             let is_defeated = |&id: &WriteId| {
                 (listed.column.is_some() || ledger.writes[&id].effect == Effect::Insert)
-                    && (is_exact || !choices.is_winning(id))
+                    && (is_exact || choices.winners.iter().all_equal() && !choices.is_winning(id))
             };
             let defeated = Vec::from_iter(ids.iter().copied().filter(is_defeated));
             choices.defeated.extend(defeated);
@@ -123,6 +129,8 @@ impl User<'_> {
         }
         // A side whose revert has lost has the write without its receipt.
         self.record.ledger.restored.extend(kept.intersection(&self.record.reverted));
+        let repeated = choices.repeated.intersection(&overruled);
+        self.record.ledger.repeated.extend(repeated);
         self.record.ledger.overruled.extend(overruled);
         let contents = self.read_contents()?;
         let mut defeated = choices.defeated.difference(&choices.repeated);

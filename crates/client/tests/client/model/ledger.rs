@@ -43,6 +43,8 @@ pub struct Ledger {
     pub writes: BTreeMap<WriteId, Write>,
     /// The writes that lost a resolution, or that a migration was meant to remove.
     pub overruled: BTreeSet<WriteId>,
+    /// The discarded updates whose values `resolve --sql` has written to the winning row.
+    pub repeated: BTreeSet<WriteId>,
     /// The transactions that a user reverted or reset, or was told to repeat.
     pub withdrawn: BTreeSet<WriteId>,
     /// The reverted writes whose revert lost a resolution. They count again, without their receipts.
@@ -109,7 +111,10 @@ impl Ledger {
             if !is_present && !self.restored.contains(id) && self.is_visible(*id, contents) {
                 return fail("visible write of an absent transaction");
             }
-            if is_present && self.has_changed_reinserted_row(*id, contents) {
+            if is_present
+                && !self.repeated.contains(id)
+                && self.has_changed_reinserted_row(*id, contents)
+            {
                 return fail("update of a deleted row");
             }
         }
@@ -144,11 +149,8 @@ impl Ledger {
         let cell = write.get_column().and_then(|column| contents.rows.get(&write.row)?.get(column));
         let is_concurrent_delete = |other_id: &WriteId| {
             let other = &self.writes[other_id];
-            let is_other_insert = |it: &Write| {
-                (it.effect, &it.row) == (Effect::Insert, &write.row) && other.cancels_insert
-            };
             (other.effect, &other.row) == (Effect::Delete, &write.row)
-                && !write.seen.iter().map(|id| &self.writes[id]).any(is_other_insert)
+                && !other.cancels_insert
                 && !(self.is_excused(*other_id, contents)
                     || self.has_other_key(*other_id, contents)
                     || write.effect == Effect::Set("note")
@@ -184,13 +186,12 @@ impl Ledger {
 
     fn is_visible_or_replaced(&self, id: WriteId, contents: &Contents) -> bool {
         let write = &self.writes[&id];
-        let mut later = (self.writes.iter())
-            .filter(|(other_id, other)| {
-                (contents.receipts.contains(other_id) || self.restored.contains(other_id))
-                    && other.seen.contains(&id)
-            })
-            .map(|(_, other)| other);
-        let overwrites = |other: &Write| other.row == write.row && other.effect == write.effect;
+        let mut later = self.writes.iter().filter(|(other_id, other)| {
+            (contents.receipts.contains(other_id) || self.restored.contains(other_id))
+                && other.seen.contains(&id)
+        });
+        let overwrites =
+            |(_, other): (_, &Write)| other.row == write.row && other.effect == write.effect;
         let is_reinserted = |delete: &Write| {
             contents.receipts.difference(&delete.seen).any(|id| {
                 let it = &self.writes[id];
@@ -204,11 +205,13 @@ impl Ledger {
                     && (delete.cancels_insert || follows_delete)
             })
         };
-        let removes_row = |other: &Write| {
+        let removes_row = |(&other_id, other): (&WriteId, &Write)| {
             is_within(&write.row, &other.row)
                 && match other.effect {
                     Effect::Delete => {
-                        !contents.rows.contains_key(&write.row) || is_reinserted(other)
+                        !contents.rows.contains_key(&write.row)
+                            || is_reinserted(other)
+                            || other.row == write.row && self.has_other_key(other_id, contents)
                     }
                     // Its author found the row deleted.
                     Effect::Insert => true,

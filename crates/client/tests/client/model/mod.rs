@@ -33,6 +33,8 @@ const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (141, "hint_of_sql_at_retired_version_loops", "stranded clone"),
     (177, "theirs_stops_at_consequence", "refused theirs"),
     (192, "late_delete_meets_no_reinsert", MIGRATION_EFFECT),
+    (299, "ours_reveals_overwritten_write_of_loser", "visible loser of a conflict"),
+    (355, "choice_restores_reverted_identical_row", "wrong event count"),
     (966, "choice_spares_write_of_newer_version", MIGRATION_EFFECT),
     (1101, "superseded_retired_write_is_not_listed", "lost write"),
     (1344, "obsolete_conflict_of_older_version", MIGRATION_EFFECT),
@@ -87,7 +89,7 @@ fn random_commands_never_lose_repeat_or_strand_a_write() {
 #[test]
 fn commands_that_need_a_hint_or_met_a_fixed_bug_pass() {
     run_seeds(
-        vec![113, 160, 1184, 1324, 1372, 1392, 1726, 1834, 1932, 2051, 2123, 2571, 3179],
+        vec![113, 160, 303, 1184, 1324, 1372, 1392, 1726, 1834, 1932, 2051, 2123, 2571, 3179],
         |seed| run_plans(&create_plans(seed)),
     );
 }

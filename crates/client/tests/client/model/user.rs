@@ -10,6 +10,7 @@ use itertools::Itertools;
 
 use super::Counts;
 use super::action::Resolution;
+use super::commands::MAIN;
 use super::ledger::{Effect, Ledger, Write, is_within};
 use super::schema::{Contents, WriteId, format_key, get_event_table};
 use crate::support::SWITCH;
@@ -305,9 +306,13 @@ impl User<'_> {
                     let needs_sync = result.is_err_and(|it| {
                         it.get_hint().is_some_and(|hint| hint.contains("`anabranch sync`"))
                     });
-                    return Ok(self.clone.abort_merge().and_then(|_| match needs_sync {
-                        true => self.clone.sync(None, ConflictPolicy::Stop).map(drop),
-                        false => Ok(()),
+                    let is_on_main = self.clone.get_status().unwrap().branch == MAIN;
+                    self.is_merge_abandoned = needs_sync && !is_on_main && self.is_branch_merge;
+                    return Ok(self.clone.abort_merge().and_then(|_| {
+                        match needs_sync && is_on_main {
+                            true => self.clone.sync(None, ConflictPolicy::Stop).map(drop),
+                            false => Ok(()),
+                        }
                     }));
                 }
             }

@@ -63,6 +63,9 @@ pub fn find_listed_changes(
         let rows = batch.snapshots.iter().flatten();
         let tokens = rows.filter(|(_, row)| Some(&row.key) == key.as_ref()).map(|(&it, _)| it);
         let tokens = tokens.collect_vec();
+        let has_version = |id: &ChangeId| {
+            ledger.events[id.0].version.is_none_or(|version| version == write.schema_version.0)
+        };
         // The write of a key has all cells of its row.
         let is_named = |change: &Change| {
             let column = match change.effect {
@@ -72,7 +75,11 @@ pub fn find_listed_changes(
             tokens.contains(&change.token) && (write.column.is_none() || write.column == column)
         };
         changes.extend(
-            batch.list_changes(ledger).into_iter().filter(|it| is_named(&it.1)).map(|it| it.0),
+            batch
+                .list_changes(ledger)
+                .into_iter()
+                .filter(|(id, change)| has_version(id) && is_named(change))
+                .map(|it| it.0),
         );
     }
     changes

@@ -64,6 +64,8 @@ pub struct Event {
     pub action: Action,
     /// The events that its author had.
     pub seen: EventSet,
+    /// The schema version of an edit. One commit can have edits of several versions.
+    pub version: Option<u32>,
     /// The index of its commit, once it has one.
     pub commit: Option<usize>,
     /// Whether it may never have been recorded, as when its author overwrote it before the commit.
@@ -86,7 +88,13 @@ impl Ledger {
     /// Adds an event to the ledger and to `known`, the events of its author.
     pub fn add_event(&mut self, action: Action, known: &mut EventSet) -> EventId {
         let id = self.events.len();
-        self.events.push(Event { action, seen: known.clone(), commit: None, is_optional: false });
+        self.events.push(Event {
+            action,
+            seen: known.clone(),
+            version: None,
+            commit: None,
+            is_optional: false,
+        });
         known.insert(id);
         id
     }

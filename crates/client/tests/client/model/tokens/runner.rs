@@ -224,6 +224,7 @@ impl Runner {
             self.next_amount = amount.saturating_mul(4);
         }
         let event_id = self.add_event(Action::Write(write));
+        self.ledger.events[event_id].version = Some(self.get_version());
         self.log("write", format_args!("{event_id}: {sql}"));
         self.events_by_step.insert(id, event_id);
         self.get_user_mut().uncommitted.events.insert(event_id);

@@ -50,7 +50,8 @@ A `moved` conflict needs a side. So does the conflict of a key that neither side
 
 ### Retirement
 
-A losing write at a retired version is superseded if it is a cell, by a part with the winner's value. Otherwise the choice is refused, and the hint
+A losing write at a retired version is superseded if it is a cell, by a part with the winner's value. So is a statement's write
+that conflicts with a newer write of our own side. Otherwise the choice is refused, and the hint
 says to choose the other side and repeat the write. That replaces `permanent_moves.rs` and its callers, and changed about 20 tests and scripts. The versions that the
 remote's default branch has retired count too. The clone asks for them, with a timeout of one second, only in a branch merge or on another branch, and
 only if it has more than one live version.

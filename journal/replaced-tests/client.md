@@ -38,15 +38,18 @@ win, repeats the write, and then reaches the original's final rows.
 | `backlogs::resolution_of_more_bytes_than_one_request_has_is_delivered` (`superseding_writes_that_exceed_…`) | The `MAX` cell of the losing insert stood | It loses with its row | Of two different inserts, one loses whole |
 | `crashes::push_marks::theirs_against_a_commit_in_doubt_conflicts_with_a_concurrent_ours` (`…_does_not_oppose_…`) | They merged | They stop, and `theirs` gives the same title | Every resolution confirms its winner |
 | `crashes::push_marks::ours_for_a_commit_in_doubt_conflicts_with_an_overwrite_of_the_losing_write` (`…_merges_with_an_equal_write`) | They merged | They stop, and `theirs` gives the same title | `ours` discards, so an overwrite of the losing write conflicts |
-| `recovered_rows::later_edit_of_a_cell_wins_against_the_recovery_of_its_value` (`…_does_not_conflict_with_…`), `remote/ours_in_recovery_conflicts_with_later_edit` | They merged | They stop, and `ours` gives the same value | A recovery writes the newer part's rows. Discarding the older write would conflict too |
+| `recovered_rows::later_edit_of_a_cell_wins_against_the_recovery_of_its_value` (`…_does_not_conflict_with_…`), `remote/ours_in_recovery_conflicts_with_later_edit` | They merged | They stop, and `ours` gives the same value | A recovery writes the newer part's rows. Discarding the older write would conflict too. **This is a regression: the false conflict was their bug** |
 | `merge/losing_delete_keeps_cascade_that_met_retired_write`, `reverts_of_two_deletes_lose_child_after_retirement`, `retired_delete_resolution_discards_increment` | `ours` won against a retired write | Repeated. Each now accepts one outcome instead of two | A retired write cannot lose |
-| `merge/ours_restores_directly_deleted_child_after_retirement`, `revert_is_refused_for_directly_deleted_child_after_retirement` | The child stayed deleted | As in `directly_deleted_child_…` above, and the listing is asserted | As there |
+| `merge/ours_restores_directly_deleted_child_after_retirement`, `revert_is_refused_for_directly_deleted_child_after_retirement` | The child stayed deleted | As in `directly_deleted_child_…` above, and the listing is asserted. **The refused revert was the second script's bug** | As there |
 | `merge/hint_to_keep_both_rows_discards_uncommitted_cells` | `ours` was refused, with a hint | It lists their row as discarded, and the test inserts it again | Of two rows under one key, one loses whole |
 | `merge/second_sql_resolution_miscounts_counter` | A side followed the first statement | The statement chooses it | A write to a row with a key conflict chooses a side |
 | `merge/second_resolve_step_fuses_keep_inserts` | Two rows | The second resolution stops, and repeats its insert | Concurrent inserts of `--sql` under one content key conflict |
 | `merge/sql_cannot_resolve_delete_of_undone_key` | The statement resolved the conflict | It deletes the row, and the conflict of the other key needs `theirs` | Statements decide only the keys that they write |
 | `merge/uncommitted_reinsert_conflicts_with_child` | It merged | As in `corrected_conflicts` above | A different reinsert is another row |
-| `migration/abort_keeps_provisional_parent_with_zero_counter`, `abort_skips_fitting_reinsert_of_other_parent` | The pull resolved an obsolete conflict with a provisional row | It stops, and `theirs` lists the delete and the reinsert. The final rows are the same, but no provisional row arises | Obsolete conflicts need a choice |
+| `migration/abort_skips_fitting_reinsert_of_other_parent` | The pull resolved an obsolete conflict, and the abort replayed nothing | It stops, and `ours` keeps the reinserts. The abort replays the one that fits | Obsolete conflicts need a choice |
+| `migration/abort_keeps_provisional_parent_with_zero_counter` | The pull resolved an obsolete conflict with a provisional row | It stops, and `theirs` lists the delete and the reinsert. The final rows are the same, but no provisional row arises, so the state of its bug cannot | Obsolete conflicts need a choice |
 | `migration/sql_deletes_both_rows_that_a_choice_separated` | `ours` separated two rows, and `--sql` deleted one | `ours` lists that row as discarded, with the same final rows | A used row does not move |
 | `compatibility::resolutions_of_release_0_1_0_are_completed_and_delivered` and `released_history::pending_key_updates_…` in `crates/cli/tests/cli` | The archived stopped merge kept its earlier choice | The report says that it was discarded, and the test repeats it | Stopped merges of earlier releases are repeated |
 | The transcripts `sync` and `sql_sync` | A count of conflicts | Also a line for each discarded and kept write | Every resolution lists its writes |
+| `undo::abort_keeps_a_delete_of_a_row_whose_older_conflict_was_resolved`, one case | The statement completed the merge | The delete then conflicts with their update, and `ours` gives the same rows | Rule 4 compares writes, not values |
+| `undo::abort_of_an_unrelated_migration_changes_no_row_after_a_resolution` | `ours` finished every merge that statements began | Where a delete makes the statements conflict with our own newer writes, the test follows the hint, aborts the merge and takes `theirs`. The assertions about the abort are unchanged | A write to a row with a key conflict chooses a side |

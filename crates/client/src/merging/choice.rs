@@ -4,7 +4,7 @@ use anabranch_base::ErrorCode;
 use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{Assignment, Conflict, ConflictKind, ConflictOrigin, HistoryError};
 use anabranch_protocol::DEFAULT_BRANCH;
-use anabranch_table::SchemaVersion;
+use anabranch_table::{MergeRule, SchemaVersion};
 
 use super::draft::Draft;
 use super::stop::Stop;
@@ -155,12 +155,16 @@ impl Merging<'_> {
                         * usize::from(resolution.choose_side(&merge, conflicts, winner)?)
                 }
             };
-            // A write at a retired version cannot be discarded, but a later write supersedes it.
-            if count == 0 && (SchemaVersion(2)..=stop.get_version()).contains(&oldest_live_version)
+            // A policy may have left a choice that a user can make.
+            if count > 0
+                || stop.get_version() < oldest_live_version
+                || (is_unattended && resolution.clone().choose_side(&merge, conflicts, winner)?)
             {
-                return self.assign_rows(stop, list_winning_cells(&merge, conflicts, winner)?);
+                return Ok(count);
             }
-            Ok(count)
+            // No choice discards a write at a retired version, or one of the winner's own statements.
+            // A later write supersedes it.
+            self.assign_rows(stop, list_winning_cells(&merge, conflicts, winner)?)
         };
         match decide_conflicts() {
             Ok(count @ 1..) => {
@@ -207,7 +211,8 @@ impl Merging<'_> {
     }
 }
 
-/// Returns the values that `winner` has in the cells of the `cell` conflicts among `conflicts`.
+/// Returns the values that `winner` has in the cells of the `cell` conflicts among `conflicts`. No write
+/// supersedes an increment, so the conflicts of counters are left out.
 fn list_winning_cells(
     merge: &ConflictedMerge,
     conflicts: &[Conflict],
@@ -220,6 +225,10 @@ fn list_winning_cells(
             let schema = merge.history.get_schema(merge.merged, conflict.version)?;
             let table = schema.require_table(row.table)?;
             let indexes = conflict.columns.iter().filter_map(|it| table.find_column_index(it));
+            if indexes.clone().any(|index| table.columns[index].merge_rule == Some(MergeRule::Sum))
+            {
+                continue;
+            }
             assignments.push(Assignment {
                 row,
                 cells,

@@ -303,3 +303,20 @@ fn key_update_of_one_inserted_row_does_not_take_the_child_of_the_other() {
     );
     run_scenario(schema, "INSERT INTO issues VALUES (1, 'old')", &script);
 }
+
+#[test]
+fn statements_of_an_older_version_do_not_write_the_row_that_we_inserted_in_its_place() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT, n INTEGER MERGE SUM)";
+    let script = "a push UPDATE t SET title = 'a'
+        b commit UPDATE t SET title = 'b'
+        b apply CREATE TABLE unrelated (id INTEGER PRIMARY KEY)
+        b commit DELETE FROM t
+        b commit INSERT INTO t VALUES (1, 'again', 1)
+        b pull => conflict
+        b attempt UPDATE t SET title = 'both', n = n + 10
+        b resolve ours => conflict
+        b conflicts => existence
+        b pull ours
+        b SELECT title, n FROM t => again|1";
+    run_scenario(schema, "INSERT INTO t VALUES (1, 'old', 0)", script);
+}

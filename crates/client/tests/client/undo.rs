@@ -494,7 +494,7 @@ fn abort_keeps_a_delete_of_a_row_whose_older_conflict_was_resolved() {
         for resolution in [
             "pull ours",
             "merge origin/main ours",
-            "pull => conflict\n a resolve UPDATE t SET title = 'a'",
+            "pull => conflict\n a attempt UPDATE t SET title = 'a'\n a conflicts => existence\n a resolve ours",
         ] {
             let script = format!(
                 "a commit UPDATE t SET title = 'a'
@@ -553,7 +553,16 @@ fn abort_of_an_unrelated_migration_changes_no_row_after_a_resolution() {
         }
         let side = if resolution == "theirs" { Side::Theirs } else { Side::Ours };
         while !clone.list_conflicts().unwrap().is_empty() {
-            clone.resolve(side, None, &[]).unwrap();
+            // A side cannot win against its own writes. The hint is then to start again.
+            if let Err(error) = clone.resolve(side, None, &[]) {
+                let has_delete = [their_write, newer_writes[0], resolution]
+                    .iter()
+                    .any(|it| it.contains("DELETE"));
+                assert!(has_delete && resolution.contains(' '), "{case:?}");
+                assert!(error.get_hint().unwrap().contains("merge --abort"), "{case:?}");
+                clone.abort_merge().unwrap();
+                clone.pull(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+            }
         }
         if ending == "revert" && clone.revert(&last_id.to_string()).is_err() {
             clone.abort_merge().unwrap();

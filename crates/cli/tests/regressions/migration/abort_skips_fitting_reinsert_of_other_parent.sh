@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# An abort replays the increment of a row, also if one pull resolved its conflict together with that of a skipped commit.
+# An abort replays a fitting reinsert, also if one pull resolved its conflict together with that of a skipped commit.
 # CONTROL=1 leaves the new column of the first parent NULL.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL MERGE SUM);
@@ -12,7 +12,7 @@ owner="'ann'"; [ -z "${CONTROL:-}" ] || owner=NULL
 commit_sql b "INSERT INTO accounts VALUES (1, 100, $owner)"
 commit_sql b "INSERT INTO accounts VALUES (2, 200, NULL)"
 require_stop b "foreign_key cards 1;foreign_key cards 2" pull
-require_discards b "accounts 1;accounts 1;accounts 2;accounts 2" pull --on-conflict theirs
+require_discards b "cards 1;cards 2" pull --on-conflict ours
 commit_sql b "UPDATE accounts SET balance = balance + 5 WHERE id = 2"
 try_command b migrate abort
 try_command b sync --on-conflict theirs

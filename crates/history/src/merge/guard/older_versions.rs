@@ -375,9 +375,13 @@ impl<'a> KeyCheck<'a> {
                     continue;
                 };
                 written_columns.extend(removals.iter().any(is_unseen).then_some(column));
-                // The author of a resolving update has had the removal, which therefore stands.
+                // The author of a resolving update has had the removal, which therefore stands. The
+                // update must not pass to another row under the key, though.
                 let is_later = |it: &TargetWrite| update.get_stamp().includes(it.get_stamp());
-                if !(update.write.write.kind.is_resolution() && removals.iter().any(is_later)) {
+                if !(update.write.write.kind.is_resolution()
+                    && removals.iter().any(is_later)
+                    && self.key_writes.iter().all(|it| it.write.is_delete()))
+                {
                     self.check_removals_of(
                         update,
                         &older.key.with_column(update.column),

@@ -5,6 +5,7 @@ mod backlogs;
 mod backups;
 mod branches;
 mod claims;
+mod concurrent_references;
 mod conflicts;
 mod copied_rows;
 mod copies;

@@ -98,7 +98,8 @@ fn new_child_does_not_follow_an_imported_row_that_replaces_its_parent() {
         let input = format!("id,login,name\n1,{login},Alice\n");
         clone.import_rows("users", input.as_bytes(), &Default::default()).unwrap();
         clone.commit_sql("UPDATE users SET login = upper(login)");
-        clone.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+        let report = clone.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+        assert_eq!(Vec::from_iter(report.writes.discarded.iter().map(|it| &it.table)), ["grants"]);
         assert_eq!(clone.query("SELECT login FROM grants"), "");
         assert_eq!(clone.query("SELECT login FROM users"), login.to_uppercase());
     }

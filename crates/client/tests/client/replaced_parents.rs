@@ -413,7 +413,9 @@ fn child_of_a_row_whose_delete_was_reverted_does_not_pass_to_a_winning_insert() 
              b stop => existence: issues 1"
         );
         run_scenario(SCHEMA, ROWS, &format!("{script}\nb choose theirs\n{PARENTS} => first"));
-        let script = format!("{script}\nb choose ours\nremote SELECT count(*) FROM comments => 0");
+        let script = format!(
+            "{script}\nb finish ours => comments 1\nremote SELECT count(*) FROM comments => 0"
+        );
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
@@ -437,19 +439,18 @@ fn insert_of_a_key_loses_with_its_child_although_one_row_has_moved() {
     let (insert, child) = LOSERS[0];
     let moved =
         "INSERT INTO issues VALUES (8, 'winner', 'x'); INSERT INTO comments VALUES (2, 8, NULL)";
-    let two_choices = " => conflict\na conflicts => foreign_key\na resolve ours\na sync";
-    for (first, second, stop, standing, discarded) in [
-        ("a", "b", "", "winner", &*format!("{insert}; {child}")),
-        ("b", "a", two_choices, "loser", moved),
+    for (first, second, discarded, standing, repetition) in [
+        ("a", "b", "comments 1, issues 7", "winner", &*format!("{insert}; {child}")),
+        ("b", "a", "comments 2, issues 7, issues 8", "loser", moved),
     ] {
         let script = format!(
             "a commit {insert}; {child}
              b commit {WINNER}
              b commit UPDATE issues SET id = 8 WHERE id = 7; INSERT INTO comments VALUES (2, 8, NULL)
              {first} sync
-             {second} choose ours{stop}
+             {second} finish ours => {discarded}
              {PARENTS} => {standing}
-             {second} push {discarded}
+             {second} push {repetition}
              {PARENTS} ORDER BY c.id => loser, winner"
         );
         run_scenario_with_migrations(SCHEMA, ROWS, &script);
@@ -519,7 +520,7 @@ fn child_conflicts_with_the_key_update_of_a_parent_that_both_sides_inserted() {
             "a {command} {WINNER}
              b push {WINNER}; INSERT INTO comments VALUES (1, 7, NULL)
              a commit UPDATE issues SET id = 8 WHERE id = 7
-             a choose ours
+             a finish ours => comments 1, issues 7
              a SELECT count(*) FROM comments => 0
              a push INSERT INTO comments VALUES (1, 8, NULL)
              {PARENTS} => winner"

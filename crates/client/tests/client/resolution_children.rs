@@ -49,13 +49,17 @@ fn child_returns_when_a_later_choice_restores_its_other_parent() {
 #[test]
 fn restored_row_restores_the_other_parent_of_its_children_only_if_that_was_deleted_later() {
     let select = "remote SELECT id, (SELECT count(*) FROM links) FROM issues ORDER BY id";
-    let repetition = format!("{select} => 1|1, 2|1\nb push {}\n", DELETES[1]);
-    for (deletes, repetition) in [(DELETES, &*repetition), ([DELETES[1], DELETES[0]], "")] {
+    let discarded = "comments 1, comments 2, comments 3, issues 1";
+    let both = format!(
+        "{discarded}, issues 2, issues 2 epic, links 1 2\n{select} => 1|1, 2|1\nb push {}",
+        DELETES[1]
+    );
+    for (deletes, outcome) in [(DELETES, &*both), ([DELETES[1], DELETES[0]], discarded)] {
         for side in ["ours", "theirs"] {
-            let script = format!(
-                "{}\n{repetition}{select} => 1|0",
-                format_choice(&deletes, "UPDATE issues SET title = 'kept' WHERE id = 1", side)
-            );
+            let choice =
+                format_choice(&deletes, "UPDATE issues SET title = 'kept' WHERE id = 1", side);
+            let script =
+                format!("{} => {outcome}\n{select} => 1|0", choice.replace("choose", "finish"));
             run_scenario_with_migrations(SCHEMA, ROWS, &script);
         }
     }
@@ -150,13 +154,22 @@ fn theirs_retracts_the_references_to_our_retracted_row() {
 
 #[test]
 fn ours_discards_the_references_to_their_discarded_row() {
-    for (losing, winning, reference) in COLLISIONS {
-        let loser = [&format!("{INSERT} {losing}"), reference];
-        let choice = format_choice(&loser, &format!("{INSERT} {winning}"), "ours");
+    let listings = [
+        "comments 7, issues 7",
+        "comments 1 issue_id, comments 2 issue_id, comments 3 issue_id, issues 7",
+        "aliases loser, issues 8",
+    ];
+    for ((losing, winning, reference), discarded) in COLLISIONS.into_iter().zip(listings) {
+        let choice = format_choice(
+            &[&format!("{INSERT} {losing}"), reference],
+            &format!("{INSERT} {winning}"),
+            "ours",
+        );
         let script = format!(
-            "{choice}
+            "{} => {discarded}
              remote SELECT title FROM issues WHERE id > 2 => winner
-             {COUNT_CHILDREN} => 0|0|3"
+             {COUNT_CHILDREN} => 0|0|3",
+            choice.replace("choose", "finish")
         );
         run_scenario(SCHEMA, ROWS, &script);
     }
@@ -213,7 +226,7 @@ fn restored_insert_returns_without_the_children_that_were_retracted_with_it() {
 fn ours_discards_the_references_to_our_deleted_row_and_sql_can_set_them_to_null() {
     let select = "remote SELECT id, epic FROM issues ORDER BY id";
     for resolution in [
-        format!("b choose ours\n{select} => 2|NULL, 4|2"),
+        format!("b finish ours => issues 3, issues 4 epic\n{select} => 2|NULL, 4|2"),
         format!(
             "b sync => conflict
              b resolve UPDATE issues SET epic = iif(id = 4, 2, NULL) WHERE id > 2

@@ -8,7 +8,7 @@ use anabranch_tree::Tree;
 use crate::merge::rebase::RebasedRows;
 use crate::merge::row::RowMerger;
 use crate::omitted_write::WriteSummary;
-use crate::{Result, TableWrites};
+use crate::{Result, RowDelta, TableWrites};
 
 type KeyVisitor<'a> = &'a mut dyn FnMut(&Key) -> Result<()>;
 
@@ -83,6 +83,30 @@ impl<'a> AffectedKeys<'a> {
             }
         }
         listed.into_iter().try_for_each(visit)
+    }
+
+    /// Like [`Self::visit_written`], without the keys that only have inserts and deletes.
+    pub fn visit_updated(
+        self,
+        table: &TableSchema,
+        columns: &[ColumnId],
+        visit: KeyVisitor,
+    ) -> Result<()> {
+        if self.unchecked_rows.is_some() {
+            return self.visit_written(table, columns, visit);
+        }
+        for (.., writes) in
+            self.list_table_writes().filter(|it| (it.0, it.1) == (self.rows.version, table.id))
+        {
+            for delta in writes.list_deltas(self.rows.reader.nodes, table) {
+                if let (key, RowDelta::Update(cells)) = delta?
+                    && cells.iter().any(|cell| columns.contains(&cell.column))
+                {
+                    visit(&key)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Visits the keys of `table` whose sources the incoming commits affect.

@@ -6,6 +6,7 @@
 //! and the guard does not read it.
 
 mod affected_keys;
+mod concurrent_references;
 mod equal_parents;
 mod key_check;
 mod moved_inserts;

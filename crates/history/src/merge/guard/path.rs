@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_migrate::Source;
-use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableSchema};
+use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableSchema, Value};
 
 use super::retired_sources::RetiredSources;
 use super::target_history::KeyHistory;
@@ -42,6 +42,10 @@ pub(super) struct PathWrite {
     pub has_unlisted_children: bool,
     /// Whether the write creates a row under a free key.
     pub is_plain_insert: bool,
+    /// The new value of a cell.
+    pub value: Option<Value>,
+    /// Whether the write belongs to an operation, as a foreign key action does, if that was recorded.
+    pub is_linked: Option<bool>,
 }
 
 impl PathWrite {
@@ -325,14 +329,24 @@ impl<'a> PathReader<'a> {
         let (table, mut writes) = (get_table(&schema, cells.row.table)?, Vec::new());
         for column in [None].into_iter().chain(cells.columns.iter().copied().map(Some)) {
             let target = history.select_target(table, column);
-            writes.extend(target.list_writes().map(|write| PathWrite {
-                target: WriteTarget { version: cells.version, row: cells.row.clone(), column },
-                stamp: write.stamp.clone(),
-                amended: target.find_amended(write).map(|it| it.select_amendments(|_| true)),
-                has_unlisted_children: write.write.metadata.is_none()
-                    || write.write.kind.is_resolution(),
-                is_plain_insert: write.is_plain_insert(),
-            }));
+            writes.extend(
+                target.list_writes().map(|write| PathWrite {
+                    target: WriteTarget { version: cells.version, row: cells.row.clone(), column },
+                    stamp: write.stamp.clone(),
+                    amended: target.find_amended(write).map(|it| it.select_amendments(|_| true)),
+                    has_unlisted_children: write.write.metadata.is_none()
+                        || write.write.kind.is_resolution(),
+                    is_plain_insert: write.is_plain_insert(),
+                    value: column
+                        .and_then(|it| write.find_cell_change(it))
+                        .map(|cell| cell.after.clone()),
+                    is_linked: write
+                        .write
+                        .metadata
+                        .as_ref()
+                        .map(|it| it.get_operation_index(column).is_some()),
+                }),
+            );
         }
         writes.extend(self.list_source_writes(cells)?);
         Ok(writes)

@@ -13,6 +13,7 @@ use anabranch_table::{
 use itertools::Itertools;
 
 use super::affected_keys::AffectedKeys;
+use super::concurrent_references::{can_merge_updates, has_conflicting_updates};
 use super::path::{Cells, PathReader, PathWrite, View};
 use super::retired_sources::RetiredSources;
 use crate::merge::cell::{ColumnReference, DecodedWrite};
@@ -96,6 +97,7 @@ impl WriteCheck<'_> {
                 conflicts: BTreeMap::new(),
                 max_conflict_count: self.max_conflict_count - conflicts.len(),
             };
+            check.check_concurrent_updates()?;
             check.check_written_children()?;
             check.check_migrated_children()?;
             check.check_parents()?;
@@ -160,6 +162,52 @@ impl ParentCache {
 }
 
 impl ReferenceCheck<'_> {
+    fn check_concurrent_updates(&mut self) -> Result<()> {
+        let Self { check, keys, child, foreign_key, .. } = *self;
+        if !can_merge_updates(child, &foreign_key.columns) {
+            return Ok(());
+        }
+        let may_have_actions =
+            self.table_changes.is_some_and(|it| it.has_deletes || it.has_key_changes_or_amendments);
+        let mut check_child = |key: &Key| {
+            let row = check.head.get_row(check.rows.reader.nodes, child.id, key)?;
+            let Some(row) = row.filter(|_| self.conflicts.len() < self.max_conflict_count) else {
+                return Ok(());
+            };
+            let cells = self.create_cells(child.id, key, &foreign_key.columns);
+            let (mut updates, key_writes): (Vec<_>, Vec<_>) =
+                (self.paths.list_writes(&cells)?.into_iter())
+                    .filter(|it| it.is_effective(&|_| true))
+                    .partition(|it| it.target.column.is_some());
+            // Other updates belong to a former row of the key, or to the inputs of a converted key.
+            updates.retain(|update| {
+                update.target.column.is_some_and(|it| cells.columns.contains(&it))
+                    && !key_writes.iter().any(|it| it.stamp.descends_from(&update.stamp))
+            });
+            updates.sort_by_key(|write| write.stamp.position);
+            if !has_conflicting_updates(child, &row, &updates, may_have_actions)
+                || !self.has_incoming_change(self.read_incoming().list_writes(&cells)?)
+                || self.is_accepted(self.paths, &cells, &updates)?
+            {
+                return Ok(());
+            }
+            let columns = child.get_column_names(&cells.columns);
+            let reason = format!("has concurrent writes to its reference ({})", columns.join(", "));
+            let conflict = check.rows.create_conflict(
+                child,
+                ConflictKind::ReusedKey,
+                vec![cells.row],
+                columns,
+                &reason,
+            );
+            let causes = updates.into_iter().rev().map(|write| write.target).unique().collect();
+            self.conflicts.insert(key.clone(), Conflict { causes, ..conflict });
+            Ok(())
+        };
+        keys.visit_updated(child, &foreign_key.columns, &mut check_child)?;
+        keys.visit_migrated(child.id, &mut check_child)
+    }
+
     fn check_written_children(&mut self) -> Result<()> {
         let (keys, mut cache) = (self.keys, ParentCache::default());
         if !self.may_table_have_changed()? {

@@ -18,7 +18,7 @@ A write conflicts if any row on its path through the migrations has another key,
 
 ## Fix
 
-None yet.
+`find_move` follows the moved source to the written version. If it arrives at the written row, and that row has the author's source, nothing has moved.
 
 ## Attempts that failed
 
@@ -30,4 +30,4 @@ None.
 
 ## Tests
 
-`migration/late_edit_conflicts_with_copy_that_keeps_its_key`, an expected failure.
+`migration/late_edit_conflicts_with_copy_that_keeps_its_key`.

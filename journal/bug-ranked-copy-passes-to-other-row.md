@@ -33,12 +33,10 @@ and a false conflict for the latest order of each user (`ranked_lookup_passes_up
 
 Two more evaluations of the affected part of the query for each 65,536 changed copies. No key passes through `DISTINCT`, `GROUP BY`, a compound
 query or a recursion. That was not built: keys would have to survive the removal of duplicates. If one of those follows the ranking, only the [earlier inference](bug-selecting-row-counts-as-source.md) applies, with its gaps
-(`migration/second_rank_in_union_passes_update_to_other_row`, an expected failure).
+(which [a later fix](bug-copy-passes-without-redirect.md) has closed).
 
 ## Tests
 
 `rename_that_gives_the_second_rank_to_another_row_conflicts` and `insert_into_a_lookup_that_every_cell_reads_conflicts_only_if_it_selects_another_winner`
 in `crates/client/tests/client/late_query_shapes.rs`. The scripts `migration/renamed_second_rank_passes_update_to_other_row` and
-`migration/late_insert_into_copied_lookup_selects_other_row`. These are expected failures:
-`migration/late_change_of_lookup_row_with_equal_key_conflicts`, `migration/ranked_copy_with_joined_key_passes_update_to_other_row` and
-`migration/grouped_second_rank_passes_update_to_other_row`.
+`migration/late_insert_into_copied_lookup_selects_other_row`. `migration/late_change_of_lookup_row_with_equal_key_conflicts` is an expected failure.

@@ -412,11 +412,11 @@ fn deletes_of_different_identical_rows_conflict() {
     let insert_other = "INSERT INTO events VALUES ('e1', 'other')";
     for later in ["", &publish_unrelated] {
         let repeat_delete = format!("remote {COUNT_EVENTS} => 1\nc push DELETE FROM events\n");
-        // In the last two cases, an insert loses instead of a delete.
-        for (rows_sql, side, repetition) in [
-            (insert_other, "theirs", &*repeat_delete),
-            (insert_other, "ours", ""),
-            (INSERT_EVENT, "theirs", ""),
+        // In the last two cases, an insert loses with its delete.
+        for (rows_sql, side, discarded, repetition) in [
+            (insert_other, "theirs", "events", &*repeat_delete),
+            (insert_other, "ours", "events, events b", ""),
+            (INSERT_EVENT, "theirs", "events, events c", ""),
         ] {
             let script = format!(
                 "a publish {REKEY_EVENTS}
@@ -427,7 +427,7 @@ fn deletes_of_different_identical_rows_conflict() {
                 b push DELETE FROM events
                 c push DELETE FROM events => conflict
                 remote {COUNT_EVENTS} => 0
-                c finish {side} => events
+                c finish {side} => {discarded}
                 {repetition}remote {COUNT_EVENTS} => 0"
             );
             run_scenario(EVENTS, rows_sql, &script);

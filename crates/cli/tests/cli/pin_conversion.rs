@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anabranch_client::{GarbageCollector, Options, Repository, Result};
-use anabranch_store::{DiskStore, FileSystem, GcOptions, SimulatedFileSystem};
+use anabranch_store::{DiskStore, FileSystem, GcOptions, SimulatedFileSystem, StateFile};
 
 use crate::support::Sandbox;
 
@@ -65,11 +65,20 @@ fn interrupted_conversion_never_leaves_a_clone_unpinned() {
             let options = GcOptions { is_exhaustive: true, ..GcOptions::inline() };
             store.collect_garbage(&options).unwrap().live_chunk_count
         };
-        let expected_count = count_live_chunks(&template.copy_disk(0));
+        let initial_count = count_live_chunks(&template.copy_disk(0));
         let process = template.copy_disk(0);
         let clone = open_clone(&process, name).unwrap();
         let (step_count, expected_report) = (process.get_mutation_count(), clone.verify().unwrap());
-        assert!(step_count > 5 && expected_count > 5);
+        assert!(step_count > 5 && initial_count > 5);
+        // The unpacked clone is a copy, so the write of its state also replaces its uncommitted changes.
+        let converted_count = count_live_chunks(&process);
+        let is_dirty = clone.get_status().unwrap().is_dirty;
+        assert!(converted_count == initial_count || is_dirty);
+        let state_path = Path::new(ROOT).join(name).join(".anabranch/state");
+        let read_generation = |process: &SimulatedFileSystem| {
+            StateFile::open(process.to_shared(), &state_path).unwrap().read().unwrap().generation
+        };
+        let initial_generation = read_generation(&template.copy_disk(0));
         for seed in 0..8 * (step_count + 1) {
             let process = template.copy_disk(seed);
             process.kill_after(seed / 8);
@@ -77,11 +86,17 @@ fn interrupted_conversion_never_leaves_a_clone_unpinned() {
             process.kill();
             let process =
                 if seed % 8 == 0 { process.spawn_process() } else { process.lose_power() };
+            let is_converted = read_generation(&process) > initial_generation;
+            let expected_count = if is_converted { converted_count } else { initial_count };
             assert_eq!(count_live_chunks(&process), expected_count, "{name}, seed {seed}");
-            assert_eq!(open_clone(&process, name).unwrap().verify().unwrap(), expected_report);
-            let state_path = Path::new(ROOT).join(name).join(".anabranch/state");
+            let mut report = open_clone(&process, name).unwrap().verify().unwrap();
+            // The stashed changes have a random nonce, whose encoding varies in length.
+            if is_dirty {
+                report.byte_count = expected_report.byte_count;
+            }
+            assert_eq!(report, expected_report);
             assert_eq!(process.get_metadata(&state_path).unwrap().link_count, 1);
-            assert_eq!(count_live_chunks(&process), expected_count, "{name}, seed {seed}");
+            assert_eq!(count_live_chunks(&process), converted_count, "{name}, seed {seed}");
         }
     }
 }

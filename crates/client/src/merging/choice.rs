@@ -2,7 +2,9 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::resolve::ConflictedMerge;
-use anabranch_history::{Assignment, Conflict, ConflictKind, ConflictOrigin, HistoryError};
+use anabranch_history::{
+    Assignment, Conflict, ConflictKind, ConflictOrigin, HistoryError, MAX_CONFLICT_COUNT,
+};
 use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::{MergeRule, SchemaVersion};
 
@@ -34,6 +36,8 @@ impl Merging<'_> {
         let is_renumbered = self.renumbers_inserts
             && resolution.renumber_inserts(&merge, &stop.conflicts, moved_side)?;
         *has_renumbering |= is_renumbered;
+        // One round for each full list would take quadratic time.
+        self.lists_all_conflicts |= is_renumbered && stop.conflicts.len() >= MAX_CONFLICT_COUNT;
         Ok(is_renumbered)
     }
 

@@ -11,7 +11,7 @@ Unless a row says otherwise, the test ends with the original's rows.
 | `copied_rows::losing_reinsert_leaves_the_other_without_the_deleted_counter` | Two deletes with equal reinserts merged | They stop, `theirs` lists ours, and the increment is repeated | Keys: equal inserts need the same earlier writes |
 | `copied_rows::equal_values_merge_whatever_either_side_wrote_before_at_their_version` | No conflict | A stop if the different value is the last at the older version | Obsolete conflicts need a choice |
 | `copied_rows::overwritten_update_of_a_deleted_row_is_reverted_after_the_later_commits` | The revert passed the later update and delete | It is refused, and succeeds after their reverts | Reverting |
-| `copied_rows::concurrent_child_conflicts_with_the_reinserted_parent` | The child passed to the reinserted row | A stop names both rows, and the child is inserted again | References: a reinsert is another row |
+| `copied_rows::concurrent_child_conflicts_with_the_reinserted_parent` | The child passed to the reinserted row | A stop names both rows, and the child is inserted again. If only a newer version deletes that child, the revert of the reinsert is refused until the child's insert is reverted | References: a reinsert is another row. Obsolete conflicts need a choice |
 | `copied_rows::revert_conflicts_with_a_branch_merge_that_its_write_won` | A conflict at every position | None if the reverted increment is newer than the decided conflict | A choice confirms only the writes of its conflicts |
 | `copied_rows::reverted_delete_exposes_an_update_that_other_deletes_did_not_see` | The first sync always merged | It stops if only a newer version deletes the updated row | Obsolete conflicts need a choice |
 | `copied_rows::revert_of_a_superseded_delete_is_refused` | The revert succeeded, and both syncs merged | It is refused. Where a sync stops, `theirs` lists our writes | Reverting; keys |
@@ -26,7 +26,7 @@ Unless a row says otherwise, the test ends with the original's rows.
 | `former_keys::ours_lists_their_insert_at_a_converted_key_that_an_uncommitted_update_has_vacated`, `ours_discards_their_insert_at_a_key_that_our_row_left_after_its_conversion` | `ours` was refused | It discards their different insert of the same key. The first asserts the listing, and the second repeats the insert | One of two different inserts loses whole |
 | `former_keys::row_that_was_inserted_over_a_moved_one_has_not_returned` | `REPLACE` at the new key made another row | `DELETE` and `INSERT` have the original's outcome. With `REPLACE`, the other side's cell merges into the replaced row | `REPLACE` of a primary key is an update |
 | `former_keys::row_that_was_deleted_under_its_new_key_returns_with_its_children`, `key_updates::later_primary_key_updates_are_rejected_with_the_first`, `undone_key_updates::row_that_returns_to_its_key_survives_the_delete_of_another_row_with_that_key` | An unattended `ours` finished | It stops, and an attended one lists the writes | An unattended `ours` stops before writes that no conflict names |
-| `key_updates::counter_of_a_primary_key_update_conflicts_with_an_insert_at_any_version` | An unattended choice finished | An attended one lists the writes. The unattended form, which stops in one of 48 runs, is no longer asserted | The same |
+| `key_updates::counter_of_a_primary_key_update_conflicts_with_an_insert_at_any_version` | An unattended choice finished | It stops in one of 48 runs, where an attended one follows. The listings are asserted too | The same |
 | `key_updates::ours_lists_a_later_key_update_of_a_child_with_a_swap_of_its_parents` | `ours` stopped, and `--sql` followed | `--sql` is unchanged. `ours` lists the key update, which is repeated | Removals: a key change depends on the cells that its author had |
 | `key_updates::rejected_replacement_is_undone_with_its_delete_actions` | A losing `REPLACE` kept its other cells, so a reference stayed NULL | All of its cells and the reference return | An action and its cause are one operation |
 | `key_updates::row_that_left_a_conflicting_key_is_listed_with_its_rejected_insert` | The moved row stayed | It is listed and inserted again | A choice discards dependents |

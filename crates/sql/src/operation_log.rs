@@ -36,6 +36,8 @@ pub struct LinkedCells {
     pub row: RowId,
     /// No columns stand for every write to the row.
     pub columns: Vec<ColumnId>,
+    /// Whether `columns` are those of a foreign key whose action has run.
+    pub is_action: bool,
 }
 
 /// The key changes, reused keys and foreign key actions between two snapshots. Cloning is cheap.
@@ -94,7 +96,7 @@ impl OperationLog {
 
     /// Returns whether an `ON DELETE` action has run for `row` of the start.
     pub fn has_delete_action(&self, nodes: &NodeStore, row: &RowId) -> Result<bool> {
-        let cause = LinkedCells { row: row.clone(), columns: Vec::new() };
+        let cause = LinkedCells::new(row.clone(), Vec::new());
         let range = KeyRange::from_encoded_prefix(&encode(&cause));
         Ok(range.open_cursor(nodes, &self.links, Direction::Forward).next()?.is_some())
     }
@@ -225,7 +227,8 @@ impl<'a> OperationRecorder<'a> {
             self.record_source(&row, &source)?;
         }
         let trace_cells = |cells: LinkedCells| -> Result<_> {
-            Ok(LinkedCells::from_source(&cells.row, find_source(&cells.row)?, cells.columns))
+            let source = find_source(&cells.row)?;
+            Ok(cells.trace(source))
         };
         for link in later.list_links(self.nodes) {
             let [cause, action] = link?;
@@ -251,11 +254,16 @@ impl<'a> OperationRecorder<'a> {
 }
 
 impl LinkedCells {
-    /// Returns `columns` of `row`, which came from `source`, or `None` if the row was inserted.
-    pub fn from_source(row: &RowId, source: RowSource, columns: Vec<ColumnId>) -> Option<Self> {
+    /// Returns `columns` of `row`, which are not those of an action.
+    pub fn new(row: RowId, columns: Vec<ColumnId>) -> Self {
+        Self { row, columns, is_action: false }
+    }
+
+    /// Returns these cells under the key of their row's `source`, or `None` if the row was inserted.
+    pub fn trace(self, source: RowSource) -> Option<Self> {
         match source {
-            RowSource::Key(key) => Some(Self { row: RowId { table: row.table, key }, columns }),
-            RowSource::Unknown => Some(Self { row: row.clone(), columns }),
+            RowSource::Key(key) => Some(Self { row: RowId { table: self.row.table, key }, ..self }),
+            RowSource::Unknown => Some(self),
             RowSource::Inserted => None,
         }
     }

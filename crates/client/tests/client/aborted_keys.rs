@@ -92,9 +92,15 @@ fn conflict_that_a_skipped_commit_would_have_made_obsolete_remains() {
         CREATE TABLE cards (id INTEGER PRIMARY KEY, account INTEGER REFERENCES accounts)";
     let (delete_parent, insert_child) = ("DELETE FROM accounts", "INSERT INTO cards VALUES (1, 1)");
     let select = "SELECT sum(balance), (SELECT count(*) FROM cards) FROM accounts";
-    for (theirs, ours, newer, side, merged_rows) in [
-        (insert_child, delete_parent, "INSERT INTO accounts VALUES (1, 70)", "theirs", "70|1"),
-        (delete_parent, insert_child, "DELETE FROM cards", "ours", "NULL|0"),
+    for (theirs, ours, newer, side, [pulled_rows, merged_rows]) in [
+        (
+            insert_child,
+            delete_parent,
+            "INSERT INTO accounts VALUES (1, 70)",
+            "theirs",
+            ["100|1", "70|1"],
+        ),
+        (delete_parent, insert_child, "DELETE FROM cards", "ours", ["NULL|0"; 2]),
     ] {
         let start = format!(
             "a push {theirs}
@@ -111,6 +117,7 @@ fn conflict_that_a_skipped_commit_would_have_made_obsolete_remains() {
                 b merge aborted-migration-2
                 b pull => conflict
                 b pull theirs
+                b {select} => {pulled_rows}
                 b commit UPDATE accounts SET balance = 70; INSERT INTO notes VALUES (2)
                 b publish
                 remote {select} => {merged_rows}"

@@ -112,7 +112,9 @@ fn concurrent_child_conflicts_with_the_reinserted_parent() {
         remote SELECT * FROM t, children => 1|open|-1|2|7|1
         b sync
         b revert insertion => conflict
-        @!8,9,10,11 b commit DELETE FROM children
+        b commit DELETE FROM children
+        @8,9,10,11 b revert insertion => conflict
+        @8,9,10,11 b reset --hard HEAD~1
         @8,9,10,11 a revert HEAD
         @8,9,10,11 a sync
         @8,9,10,11 b sync

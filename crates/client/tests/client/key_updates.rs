@@ -1,6 +1,8 @@
 //! An update of a key and a replacement of a row are undone with their foreign key actions.
 
-use crate::scenario::{run_scenario, run_scenario_with_migrations};
+use crate::scenario::{
+    run_scenario, run_scenario_by_migration_index, run_scenario_with_migrations,
+};
 
 const SCHEMA: &str = "
     CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT UNIQUE, note TEXT,
@@ -202,6 +204,17 @@ fn counter_of_a_primary_key_update_conflicts_with_an_insert_at_any_version() {
                  remote SELECT total FROM users WHERE id = 3 => {total}"
             );
             run_scenario_with_migrations(SCHEMA, UNNAMED_ROWS, &script);
+            // An unattended choice stops at an increment that is newer than the discarded key update.
+            let finish = format!("b finish {side} => {discarded}");
+            let choice = match total == 70 && commits.starts_with("a push") {
+                true => format!("@!2 b choose ours\n@2 b choose ours => conflict\n@2 {finish}"),
+                false => format!("b choose {side}"),
+            };
+            run_scenario_by_migration_index(
+                SCHEMA,
+                UNNAMED_ROWS,
+                &script.replace(&finish, &choice),
+            );
         }
     }
 }

@@ -87,7 +87,7 @@ fn record_links(
                 tables[&row.table].find_delta(nodes, get_table(schema, row.table)?, &row.key)?;
             // A moved row is linked under its former key.
             if !matches!(delta, Some(RowDelta::Insert(_))) {
-                let cells = LinkedCells { row: row.clone(), columns: Vec::from_iter(*column) };
+                let cells = LinkedCells::new(row.clone(), Vec::from_iter(*column));
                 recorder.record_link(first.get_or_insert_with(|| cells.clone()), &cells)?;
             }
         }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use anabranch_sql::{LinkedCells, OperationLog, RowSource};
 use anabranch_table::{
-    ColumnId, ForeignKey, Key, Row, RowChange, RowId, Snapshot, TableId, TableSchema,
+    ColumnId, ForeignKey, ForeignKeyAction, Key, Row, RowChange, RowId, Snapshot, TableId,
+    TableSchema,
 };
 use anabranch_tree::{BufferedTree, LayeredTree, NodeStore};
 use itertools::Itertools;
@@ -47,7 +48,9 @@ pub(super) fn compute_metadata(
     }
     for link in log.list_links(nodes) {
         let [cause, action] = link?;
-        if let Some(parts) = builder.list_parts(&cause)?.zip(builder.list_parts(&action)?) {
+        if !builder.is_reassigned(&cause, &action)?
+            && let Some(parts) = builder.list_parts(&cause)?.zip(builder.list_parts(&action)?)
+        {
             builder.link_parts([parts.0, parts.1].concat())?;
         }
     }
@@ -209,8 +212,38 @@ impl<'a> MetadataBuilder<'a> {
         Ok(())
     }
 
+    /// Returns whether a later statement has given the reference of `action` to another row than `cause`.
+    /// That write does not need the cause. Only the value of a single column with one foreign key tells.
+    fn is_reassigned(&self, cause: &LinkedCells, action: &LinkedCells) -> Result<bool> {
+        let (Some(child), [column]) =
+            (self.find_synced_table(action.row.table), &action.columns[..])
+        else {
+            return Ok(false);
+        };
+        let keys = child.foreign_keys.iter().filter(|key| key.columns.contains(column));
+        let Some(key) = keys.exactly_one().ok().filter(|key| {
+            action.is_action
+                && ![key.on_delete, key.on_update].contains(&ForeignKeyAction::SetDefault)
+        }) else {
+            return Ok(false);
+        };
+        let row = self.end.get_row(self.nodes, child.id, &action.row.key)?;
+        let values = row.as_ref().and_then(|row| child.select_non_null_cells(&key.columns, row));
+        let Some((values, parent)) = values.zip(self.find_synced_table(key.parent_table)) else {
+            return Ok(false);
+        };
+        let holder = self.end.find_keys(self.nodes, parent, &key.parent_columns, &values, 1)?.pop();
+        let Some(holder) = holder else { return Ok(false) };
+        let entry = self.get_entry(&RowId { table: parent.id, key: holder.clone() })?;
+        let source = entry.original_key.unwrap_or(holder);
+        Ok(source != cause.row.key && self.get_entry(&action.row)?.kind == WriteKind::Edit)
+    }
+
     /// Returns the parts that stand for `cells`, or `None` if the start lacks their row.
-    fn list_parts(&self, LinkedCells { row, columns }: &LinkedCells) -> Result<Option<Vec<Part>>> {
+    fn list_parts(
+        &self,
+        LinkedCells { row, columns, .. }: &LinkedCells,
+    ) -> Result<Option<Vec<Part>>> {
         let Some(table) = self.find_synced_table(row.table) else { return Ok(None) };
         let entry = self.get_entry(row)?;
         let rows = self.read_rows(row)?;

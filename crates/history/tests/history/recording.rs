@@ -114,6 +114,17 @@ fn an_action_belongs_to_the_operation_of_its_cause() {
 }
 
 #[test]
+fn a_later_assignment_is_separate_from_the_cause_of_an_action() {
+    let assignment = "UPDATE c SET code = 1 WHERE id = 2";
+    assert_recorded(&format!("DELETE FROM p WHERE id = 3; {assignment}"), "p3 delete, c2 code", "");
+    assert_recorded(
+        &format!("UPDATE p SET code = 9 WHERE id = 3; {assignment}"),
+        "p3 code, c2 code",
+        "",
+    );
+}
+
+#[test]
 fn a_direct_delete_is_separate_from_the_delete_of_its_parent() {
     assert_recorded(
         "DELETE FROM c WHERE id = 3; DELETE FROM p WHERE id = 2",
@@ -173,7 +184,7 @@ fn a_reference_to_another_parent_is_written_even_with_the_same_value() {
     assert_recorded(
         "DELETE FROM p WHERE id = 3; INSERT INTO p VALUES (4, 3, 0); UPDATE c SET code = 3 WHERE id = 2",
         "p3 delete, p4 insert, c2 code",
-        "p3 c2.code",
+        "",
     );
     assert_recorded(
         "DELETE FROM c WHERE id = 1; INSERT INTO c VALUES (1, 0, 1, NULL); INSERT INTO g VALUES (1, 7)",

@@ -360,10 +360,11 @@ impl RowWriter<'_> {
         let parent = RowId { table: foreign_key.parent_table, key: change.key.clone() };
         let columns = change.after.as_ref().map(|_| foreign_key.parent_columns.clone());
         let cause =
-            LinkedCells::from_source(&parent, change.source.clone(), columns.unwrap_or_default());
+            LinkedCells::new(parent, columns.unwrap_or_default()).trace(change.source.clone());
         let row = RowId { table: child.id, key: key.clone() };
         let source = self.operations.find_source(&row)?;
-        let action = LinkedCells::from_source(&row, source, foreign_key.columns.clone());
+        let action = LinkedCells { row, columns: foreign_key.columns.clone(), is_action: true }
+            .trace(source);
         match cause.zip(action) {
             Some((cause, action)) => self.operations.record_link(&cause, &action),
             None => Ok(()),

@@ -55,7 +55,7 @@ Two clones that insert equal rows under `ON DUPLICATE KEEP` take one key. The re
 Both form an *automatic* operation, which a later merge may discard without a choice. In the oracle's mix of identical inserts,
 400 histories had 1,400 automatic renumberings and 5 merges that needed a choice.
 
-All copies of one merge are in one commit. With 250,000 collisions, that commit has 94 MiB and is refused. Release 0.2.0 made one
+All copies of one merge are in one commit. With 250,000 collisions, that commit has 94 MiB, which no push can deliver. The merge then reports them as conflicts. Release 0.2.0 made one
 commit for 1,024 moves. It separated 48,000 rows, and did not finish 250,000 within the 95 s that it was given on a busy machine.
 
 ## Mistakes

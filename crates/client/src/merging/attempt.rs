@@ -56,7 +56,7 @@ impl Merging<'_> {
                 {
                     continue;
                 }
-                Err(_) if self.restart_without_renumbering() => continue,
+                Err(error) if self.restart_without_renumbering(&error) => continue,
                 Err(error) if !self.fetches_history => return Err(error),
                 Err(error) => error.record_missing_history(&mut missing)?,
             }

@@ -41,10 +41,10 @@ impl Merging<'_> {
         Ok(is_renumbered)
     }
 
-    /// A renumbered insert can block a choice. If that may have refused one, and no earlier command has
-    /// made a choice, this starts again without renumbering and returns `true`.
-    pub(super) fn restart_without_renumbering(&mut self) -> bool {
-        let restarts = self.has_refused_choice
+    /// Renumbered inserts can block a choice, or exceed a push. If that may have caused `error`, and no
+    /// earlier command has made a choice, this starts again without renumbering and returns `true`.
+    pub(super) fn restart_without_renumbering(&mut self, error: &Error) -> bool {
+        let restarts = (self.has_refused_choice || error.get_code() == ErrorCode::Limit)
             && self.drafts.iter().any(|draft| draft.has_renumbering)
             && !self.resumed_drafts.iter().any(Draft::has_choice);
         if restarts {

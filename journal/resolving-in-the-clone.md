@@ -28,7 +28,7 @@ parts. A choice for uncommitted changes does not, because their commit gets anot
 |---|---|
 | Every conflict that the statements write first chooses a side, and the statements are then an ordinary edit | A cell can belong to an operation. Assigning a reference that our delete had set to NULL would discard that delete. Two branches that both assign one side's value would also conflict, because each shows another side |
 | Choose the sides, and then run the statements again | `INSERT` of a deleted row fails once the choice has restored that row, and `DELETE` no longer cascades to the other side's new children |
-| **Run them once, choose a side only for keys and counters, and carry the changed rows over** | Chosen. Each row that the statements changed ends as they left it. A cell that they did not assign takes the value that the choice reveals |
+| **Run them once, choose a side only for keys and counters, and carry the changed rows over** | Chosen. The row of each decided conflict ends as they left it. A cell that they did not assign takes the value that the choice reveals |
 
 None of the first two was built. The statements still run a second time on the other side's rows, only to see whether they decide a
 conflict without changing the shown row.
@@ -45,6 +45,15 @@ Two more showed in trials with the program, and each now has a test:
   resolutions therefore counted twice. Such a table is now listed, and refused if it has more than 4 MiB of changes.
 - Both sides inserted one key with a child, and the statements gave the shown row another key. `ON UPDATE CASCADE` then moved the other side's child
   too. That is now refused, as for a duplicate `UNIQUE` value.
+
+A model tester then found three more, of which the first two came from carrying rows over:
+
+- A resolving update accepts the conflicts of its key that its author had. The losing row's later updates therefore passed to the winning row. The choice
+  now decides them before the write is recorded.
+- The merged rows can show a moved row under both keys. An update of both wrote the second key again after the choice had removed it. Statements
+  are now refused if their choice changes any other row that they have changed.
+- A cascade moved a child whose reference was itself in conflict. One rule now covers the three cascades: an action is refused if a side has the
+  reference, and may mean another row by it.
 
 A `moved` conflict needs a side. So does the conflict of a key that neither side has any more.
 

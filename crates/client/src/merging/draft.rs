@@ -147,10 +147,4 @@ impl DraftMerge<'_> {
         };
         Ok((branch.unwrap_or_else(|| self.start.clone()), conflicts))
     }
-
-    /// Like [`Self::merge_commits`], for the incoming commits and those of `draft`.
-    pub fn merge_draft(&self, draft: &Draft) -> Result<(Branch, Vec<Conflict>)> {
-        let own_commit = self.create_own_commit(draft)?;
-        self.merge_commits(&[self.request.commits, &draft.parts, &[own_commit]].concat())
-    }
 }

@@ -62,6 +62,8 @@ pub(crate) fn resolve_with_sql(
     let mut update = Update::begin(storage)?;
     let work_versions = list_work_versions(&update)?;
     let (mut merging, _) = Merging::resume(&mut update, connections)?;
+    // The statements can write the rows of conflicts beyond the listed ones.
+    merging.lists_all_conflicts = true;
     let (mut attempt, resolved_count) = merging.fetch_and_retry(|merging| {
         let attempt = merging.attempt_merge()?;
         let Attempt::Stopped(stop) = &attempt else { return Ok((attempt, 0)) };

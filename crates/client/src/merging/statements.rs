@@ -12,15 +12,16 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{
-    Assignment, Branch, Changeset, Conflict, History, HistoryError, RowDelta, TableWrites,
-    WriteKind,
+    Assignment, Branch, Changeset, Conflict, ConflictKind, History, HistoryError, MergeRequest,
+    RowDelta, TableWrites, WriteKind,
 };
 use anabranch_sql::{Engine, ResultSet, SqlError, StatementKind, Transaction, parse_statements};
 use anabranch_table::{MergeRule, Row, RowChange, RowId, Snapshot, TableSchema, Value};
 use itertools::{Itertools, izip};
 
 use self::decisions::{Decision, StatementRuns};
-use super::draft::Draft;
+use super::choice::is_cell_conflict;
+use super::draft::{Draft, DraftMerge};
 use super::stop::Stop;
 use super::{Merging, Side};
 use crate::{Error, Result};
@@ -59,15 +60,10 @@ impl Merging<'_> {
         }
         let (mut draft, draft_merge) =
             (self.drafts[stop.stage].clone(), stop.to_draft_merge(self.update));
-        let mut branch = stop.conflicted.clone();
-        if let Some((_, first)) = choices.first() {
-            choose_sides(&mut draft, &merge, &choices)?;
-            let conflicts;
-            (branch, conflicts) = draft_merge.merge_draft(&draft)?;
-            if conflicts.first().is_some_and(|it| it.version < version) {
-                return Err(require_side(first));
-            }
-        }
+        let branch = match choices.is_empty() {
+            true => stop.conflicted.clone(),
+            false => apply_choices(&mut draft, &draft_merge, &runs, &choices, &changes)?,
+        };
         // The difference that corrects a sum is wrong if another resolution discards an increment.
         draft.resolution.confirm_both_sides(&merge, &corrected_counters)?;
         for changeset in record_writes(&runs, &branch, changes, assigned_cells)? {
@@ -109,6 +105,59 @@ impl Merging<'_> {
         }
         Ok(transaction)
     }
+}
+
+/// Makes `choices`, and discards the losers' later writes to their rows. Returns the merged rows, and fails
+/// if the choices replace or remove another row of `changes`, which the statements have then not seen.
+fn apply_choices(
+    draft: &mut Draft,
+    draft_merge: &DraftMerge,
+    runs: &StatementRuns,
+    choices: &[(Side, Conflict)],
+    changes: &BTreeMap<RowId, RowChange>,
+) -> Result<Branch> {
+    let (merge, (_, first)) = (runs.merge, &choices[0]);
+    let winners = BTreeMap::from_iter(choices.iter().map(|(side, conflict)| {
+        let index =
+            if conflict.kind == ConflictKind::ForeignKey { conflict.rows.len() - 1 } else { 0 };
+        (&conflict.rows[index], *side)
+    }));
+    let request = MergeRequest { lists_all_conflicts: true, ..draft_merge.request };
+    let draft_merge = DraftMerge { request, ..*draft_merge };
+    choose_sides(draft, merge, choices)?;
+    let branch = loop {
+        let own_commit = draft_merge.create_own_commit(draft)?;
+        let resolving_commit = Some(own_commit.id());
+        let commits = &[request.commits, &draft.parts, &[own_commit]].concat();
+        let (merged, conflicts) = draft_merge.merge_commits(commits)?;
+        let mut dependents = Vec::new();
+        for conflict in conflicts.into_iter().filter(|it| it.version <= first.version) {
+            let has_key = conflict.kind.is_write_conflict() && !is_cell_conflict(&conflict);
+            match conflict.rows.first().filter(|_| has_key) {
+                _ if conflict.version < first.version => return Err(require_side(first)),
+                Some(row) if let Some(side) = winners.get(row) => {
+                    dependents.push((*side, conflict))
+                }
+                // A resolving write would accept that conflict.
+                Some(row) if changes.contains_key(row) => return Err(require_side(first)),
+                _ => {}
+            }
+        }
+        if dependents.is_empty() {
+            break merged;
+        }
+        let request = MergeRequest { commits, ..merge.request };
+        let next = ConflictedMerge { request, resolving_commit, merged: &merged, ..*merge };
+        choose_sides(draft, &next, &dependents)?;
+    };
+    let rows = merge.history.get_head_at(&branch, first.version)?;
+    for (row, change) in changes.iter().filter(|(row, _)| !winners.contains_key(row)) {
+        let current = rows.get_row(merge.history.get_nodes(), row.table, &row.key)?;
+        if current != change.before && current != change.after {
+            return Err(require_side(first));
+        }
+    }
+    Ok(branch)
 }
 
 /// Makes each side of `choices` win its conflict. If a side cannot win, the other one does, and the

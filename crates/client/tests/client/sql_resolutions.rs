@@ -320,3 +320,44 @@ fn statements_of_an_older_version_do_not_write_the_row_that_we_inserted_in_its_p
         b SELECT title, n FROM t => again|1";
     run_scenario(schema, "INSERT INTO t VALUES (1, 'old', 0)", script);
 }
+
+const ISSUES: &str = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, owner TEXT, state TEXT);
+    CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON UPDATE CASCADE)";
+const ISSUE: &str = "INSERT INTO issues (id, title) VALUES (1, 'one')";
+
+#[test]
+fn later_update_of_the_losing_row_does_not_pass_to_the_written_one() {
+    let script = "a push INSERT INTO issues (id, title) VALUES (3, 'theirs')
+        b commit INSERT INTO issues (id, title) VALUES (3, 'ours')
+        b commit UPDATE issues SET owner = 'bob' WHERE id = 3
+        b sync => conflict
+        b resolve UPDATE issues SET state = 'open' WHERE id = 3
+        b sync
+        remote SELECT * FROM issues WHERE id = 3 => 3|theirs|NULL|open";
+    run_scenario(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn update_of_a_row_under_its_old_and_its_new_key_is_refused() {
+    let script = "a push UPDATE issues SET owner = 'ann'
+        b commit UPDATE issues SET id = 2
+        b stop => existence: issues 1
+        b resolve UPDATE issues SET owner = 'bob' => refused
+        b resolve UPDATE issues SET owner = 'bob' WHERE id = 1
+        b sync
+        remote SELECT id, owner FROM issues => 1|bob";
+    run_scenario(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn cascade_does_not_follow_a_reference_whose_key_has_passed_to_another_row() {
+    let script = "a push UPDATE issues SET id = 2; INSERT INTO issues (id, title) VALUES (1, 'new')
+        b commit INSERT INTO comments VALUES (7, 1)
+        b stop => foreign_key: comments 7, issues 1
+        b resolve UPDATE issues SET id = 3 WHERE id = 1 => refused
+        b resolve UPDATE issues SET id = 3 WHERE id = 1; UPDATE comments SET issue = 2 => refused
+        b resolve UPDATE comments SET issue = 2; UPDATE issues SET id = 3 WHERE id = 1
+        b sync
+        remote SELECT title FROM comments JOIN issues ON issues.id = issue => one";
+    run_scenario(ISSUES, ISSUE, script);
+}

@@ -95,7 +95,7 @@ impl<'a> StatementRuns<'a> {
         &self,
         conflicts: &'c [Conflict],
     ) -> Result<Vec<(&'c Conflict, Decision)>> {
-        self.check_children_of_duplicates(conflicts)?;
+        self.check_actions(conflicts)?;
         let children = BTreeSet::from_iter(self.actions.iter().map(|(_, child)| child));
         let mut decisions = Vec::new();
         for conflict in conflicts.iter().filter(|conflict| !conflict.rows.is_empty()) {

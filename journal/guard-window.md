@@ -109,3 +109,10 @@ figures are those of the same test with the guard off.
 The guard works on the writes that the evaluation has read anyway. A resolution reads equally many records after 3 and
 after 300 unrelated commits. Its lookups grow by up to 70%, because the search for an amended commit doubles its range.
 Searching the whole index at once would make that constant, but would probe every partition for a recent commit.
+
+## A stop that was tried and left out
+
+An unattended `ours` can discard the other side's insert or new child because our side has changed a key, and it only lists
+that. One rule made it stop if such a write meets a key change of the winner, or if a losing key change only depends on a
+discarded write. Nine of the thirteen scripts of that kind then stopped. The rule cannot see an uncommitted key change, which
+belongs to a later stage of the merge. It also stopped several other histories, and those were not all examined.

@@ -34,3 +34,4 @@ and "lists" that it asserts the discarded writes.
 | `late_query_shapes::key_that_passes_to_another_row_conflicts`, `rows_of_a_large_commit_are_told_apart`, `row_that_only_selects_the_copied_row_is_not_its_source` | `theirs` also discards the late change of a name | That change stands | Only the cause loses |
 | Script `reload_across_migration_drops_new_grandchild` | `ours` keeps the grandchild | It lists it, and the insert is repeated | Any reinsert in a later commit is another row |
 | Scripts `equal_deletes_conflict_after_one_to_many_migration`, `obsolete_conflict_stops_after_rekey` | Merge | They stop, and a choice reaches the same rows | Obsolete conflicts need a choice |
+| The controls of the scripts `ours_of_moved_row_drops_unrelated_insert` and `winning_delete_retracts_all_identical_late_inserts` | `ours` finishes | It may stop, with the remote's rows unchanged | An unattended `ours` stops before it discards an unnamed insert |

@@ -14,6 +14,13 @@ fn counter_of_a_row_that_both_sides_archive_counts_once() {
     {
         for (first, second) in [("a", "b"), ("b", "a")] {
             for side in ["ours", "theirs"] {
+                // An unattended `ours` does not discard an insert for a row that only the migration has moved.
+                let choice = match (second, side) {
+                    ("b", "ours") => {
+                        "b stop ours => existence: archive a-1\nb resolve ours\nb sync".to_owned()
+                    }
+                    _ => format!("{second} choose {side}"),
+                };
                 let script = format!(
                     "a publish CREATE TABLE archive {COLUMNS}; {COPY}; {DELETE}
                     a commit {newer}
@@ -21,7 +28,7 @@ fn counter_of_a_row_that_both_sides_archive_counts_once() {
                     b migrate
                     {first} sync
                     {second} sync => conflict
-                    {second} choose {side}
+                    {choice}
                     remote SELECT * FROM archive => a-1|closed|10
                     remote SELECT * FROM issues => a-2|open|5"
                 );
@@ -85,7 +92,9 @@ fn increment_of_a_discarded_archived_row_conflicts_or_is_listed() {
     const INCREMENT: &str = "UPDATE archive SET views = views + 1";
     for ending in [
         format!(
-            "\nb choose ours
+            "\nb stop ours => existence: archive a-1
+            b resolve ours
+            b sync
             a commit {INCREMENT}
             a stop => existence: archive a-1
             a finish theirs => archive a-1, archive a-1 views

@@ -93,9 +93,9 @@ impl Choice<'_> {
         if history.is_sum() || amendments.any(|(stamp, _)| !sides.is_resolving(stamp)) {
             return Ok(None);
         }
-        let (losing, others): (Vec<_>, Vec<_>) = history
-            .list_writes()
-            .partition(|it| sides.find_side(&it.stamp) == Some(self.get_loser()));
+        let restore = &self.resolution.restores[target];
+        let (losing, others): (Vec<_>, Vec<_>) =
+            history.list_writes().partition(|it| restore.is_discarded(&it.stamp));
         let has_others =
             |first: &&&DecodedWrite| others.iter().all(|it| first.stamp.descends_from(&it.stamp));
         let Some(first) = losing.first().filter(has_others) else { return Ok(None) };

@@ -47,9 +47,20 @@ impl Choice<'_> {
             return Ok(SideEffect);
         }
         let is_caused = decision.targets.iter().any(|target| self.has_lost(target));
-        let needs_moved_row = conflict.kind == ForeignKey
-            || (conflict.kind.is_write_conflict()
-                && decision.discards.iter().any(|it| it.target.column.is_none()));
+        let mut needs_moved_row = conflict.kind == ForeignKey;
+        for key in decision
+            .discards
+            .iter()
+            .filter(|_| conflict.kind.is_write_conflict())
+            .map(|it| &it.target)
+        {
+            let history = self.sides.read_target(key)?;
+            let newest = history.list_newest(|it| self.sides.has_commit(self.get_loser(), it));
+            needs_moved_row |= key.version == conflict.version
+                && newest
+                    .iter()
+                    .any(|it| it.is_plain_insert() && self.sides.find_side(&it.stamp).is_some());
+        }
         let is_named = |target: &WriteTarget| self.resolution.contains(target.version, &target.row);
         Ok(match (is_caused, conflict.kind, decision.parent_action) {
             // Without a write of the winner, only a migration has given its row another key.

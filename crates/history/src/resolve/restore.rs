@@ -190,8 +190,8 @@ impl Resolution {
             && !self.list_losing(sides, loser, target, &sides.read_target(target)?).is_empty())
     }
 
-    /// Returns the writes of `loser` to `first` with the rest of their operations, and all its other
-    /// writes to their targets.
+    /// Returns the writes of `loser` to `first` with the rest of their operations, and its later writes to
+    /// those further targets. Its earlier ones stand, unless the winner has written that target or a side has amended it.
     pub(super) fn collect_operation(
         &self,
         sides: &Sides,
@@ -199,14 +199,24 @@ impl Resolution {
         first: &WriteTarget,
     ) -> Result<DiscardedOperation> {
         let mut result = DiscardedOperation::default();
-        let (mut pending, mut visited) = (vec![first.clone()], HashSet::new());
-        let mut first_commits = HashSet::new();
-        while let Some(target) = pending.pop() {
-            if result.targets.contains_key(&target) {
-                continue;
-            }
+        // Each target comes with the commit whose operation has led to it.
+        let mut pending = vec![(first.clone(), None::<Stamp>)];
+        let (mut visited, mut collected, mut first_commits) =
+            (HashSet::new(), HashSet::new(), HashSet::new());
+        while let Some((target, cause)) = pending.pop() {
             let history = sides.read_target(&target)?;
-            let losing = self.list_losing(sides, loser, &target, &history);
+            let mut losing = self.list_losing(sides, loser, &target, &history);
+            let mut amendments = history.list_amended().flat_map(|it| it.get_amendments());
+            if let Some(cause) = cause
+                && amendments.all(|(stamp, _)| sides.find_side(stamp).is_none())
+                && sides.list_exclusive(loser.to_opposite(), &history).is_empty()
+            {
+                losing.retain(|stamp| stamp.includes(&cause));
+            }
+            losing.retain(|stamp| collected.insert((target.clone(), stamp.id)));
+            let has_lost = |stamp: &Stamp| {
+                losing.binary_search_by_key(&stamp.position, |it| it.position).is_ok()
+            };
             let is_single = |write: &&DecodedWrite| {
                 let metadata = write.write.metadata.as_ref();
                 metadata.is_some_and(|it| it.get_operation_index(target.column).is_none())
@@ -215,31 +225,34 @@ impl Resolution {
             let singles: HashSet<_> = singles.map(|write| write.stamp.position).collect();
             // A resolution of format version 3 does not tell which of its amendments belong together,
             // but the commits of the amended writes do.
-            let has_lost = |(stamp, kind): &(Stamp, _)| {
-                *kind != AmendmentKind::Confirm
-                    && losing.binary_search_by_key(&stamp.position, |it| it.position).is_ok()
-            };
-            let amended =
-                history.list_amended().filter(|it| it.get_amendments().iter().any(has_lost));
-            let stamps = losing.iter().copied().chain(amended.map(|it| &it.target));
+            let amended = history.list_amended().flat_map(|write| {
+                let amendments = write.get_amendments().iter();
+                let lost =
+                    amendments.filter(|it| it.1 != AmendmentKind::Confirm && has_lost(&it.0));
+                lost.map(|(cause, _)| (&write.target, cause))
+            });
+            let stamps = losing.iter().map(|&stamp| (stamp, stamp)).chain(amended).collect_vec();
             if target == *first {
-                first_commits.extend(stamps.clone().map(|stamp| stamp.id));
+                first_commits.extend(stamps.iter().map(|(stamp, _)| stamp.id));
             }
             let keys =
                 history.list_effective(|it| target.column.is_none() && !sides.is_resolving(it));
-            for write in keys.into_iter().filter(|it| sides.find_side(&it.stamp) == Some(loser)) {
+            for write in keys.into_iter().filter(|it| has_lost(&it.stamp)) {
                 result.has_unrelated_writes |= !first_commits.contains(&write.stamp.id)
                     || has_edited_cells(sides, &target, write)?;
             }
-            for stamp in stamps.filter(|stamp| !singles.contains(&stamp.position)) {
+            for (stamp, cause) in stamps.into_iter().filter(|it| !singles.contains(&it.0.position))
+            {
                 if let Some(operation) = sides.find_operation(stamp, &target)?
-                    && visited.insert((stamp.id, operation.targets[0].clone()))
+                    && visited.insert((stamp.id, cause.id, operation.targets[0].clone()))
                 {
                     result.has_unrelated_writes |= !operation.is_recorded;
-                    pending.extend(operation.targets.iter().cloned());
+                    pending.extend(
+                        operation.targets.iter().map(|it| (it.clone(), Some(cause.clone()))),
+                    );
                 }
             }
-            result.targets.insert(target, losing.iter().map(|stamp| stamp.id).collect());
+            result.targets.entry(target).or_default().extend(losing.iter().map(|stamp| stamp.id));
         }
         result.targets.retain(|_, commits| !commits.is_empty());
         Ok(result)

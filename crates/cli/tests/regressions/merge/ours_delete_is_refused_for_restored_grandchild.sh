@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Promise (merging.md#resolving): with `ours`, "our conflicting writes stand". Clone a only deletes rows, but `ours` is refused with a
-# foreign key failure of a grandchild that b's resolution has restored. Cause: not diagnosed.
+# Our deletes win against the rows that another resolution has restored. The edit for which they returned needs a choice.
 # CONTROL=1 keeps the voter.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY);
@@ -13,4 +12,6 @@ commit_sql b "UPDATE comments SET body = 'new'"
 run_command b sync --on-conflict ours
 [ -n "${CONTROL:-}" ] || commit_sql a "DELETE FROM users WHERE id = 2"
 commit_sql a "DELETE FROM users WHERE id = 1"
-assert_one_of "$(get_outcome a sync --on-conflict ours)" ok
+require_stop a "existence comments 1" sync --on-conflict ours
+run_command a resolve --ours
+assert_one_of "$(get_outcome a sync): $(query_remote "SELECT count(*) FROM comments")" "ok: 0"

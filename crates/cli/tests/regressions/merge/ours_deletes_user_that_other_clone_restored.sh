@@ -9,6 +9,10 @@ create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT); CREATE 
 commit_sql a "DELETE FROM issues WHERE id = 1"
 push_sql a "DELETE FROM users"
 commit_sql b "UPDATE issues SET title = 'keep' WHERE id = 1"
+if [ -z "${CONTROL:-}" ]; then
+  require_stop b "foreign_key comments 1" pull --on-conflict ours
+  run_command b resolve --sql "DELETE FROM comments"
+fi
 run_command b pull --on-conflict ours
 run_command a revert HEAD
 push_sql a "UPDATE users SET name = 'Ada L'"

@@ -1,8 +1,5 @@
 #!/usr/bin/env bash
-# Promise (merging.md): a row that a resolution restores gets back the children "whose references it set to NULL, only because that row
-# was absent". One `ours` restores the issue and its owner, but the reference is NULL, which neither side had.
-# Cause (inferred): an early round sets the reference to NULL, and a later round restores the user through the vote's comment.
-# list_uncaused_actions does not remove a write of the same resolution.
+# `ours` restores an issue and its owner, and the reference keeps its value. The delete of the owner needs a choice of its own.
 # CONTROL=1 updates the comment instead of the vote, so the user returns one round earlier.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY);
@@ -15,5 +12,7 @@ push_sql a "DELETE FROM users WHERE id = 1"
 update="UPDATE votes SET score = 1"
 [ -z "${CONTROL:-}" ] || update="UPDATE comments SET body = 'new'"
 commit_sql b "UPDATE issues SET title = 'new'; $update"
-run_command b sync --on-conflict ours
+require_stop b "foreign_key issues 1;foreign_key comments 1" sync --on-conflict ours
+run_command b resolve --ours
+run_command b sync
 assert_one_of "$(query_remote "SELECT owner, (SELECT count(*) FROM users) FROM issues")" "1,2"

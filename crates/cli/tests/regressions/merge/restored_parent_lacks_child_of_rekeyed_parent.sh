@@ -9,6 +9,10 @@ create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
 push_sql a "DELETE FROM issues"
 [ -n "${CONTROL:-}" ] || push_sql a "UPDATE users SET id = 3"
 commit_sql b "UPDATE issues SET title = 'edited'"
+if [ -z "${CONTROL:-}" ]; then
+  require_stop b "foreign_key watches 1 2" sync --on-conflict ours
+  run_command b resolve --sql "UPDATE watches SET watcher = 3"
+fi
 outcome=$(get_outcome b sync --on-conflict ours)
 assert_one_of "$outcome" ok
 assert_one_of "$outcome: $(query_remote "SELECT issue FROM watches JOIN users ON id = watcher")" "ok: 1"

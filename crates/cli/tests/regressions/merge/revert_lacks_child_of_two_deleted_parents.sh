@@ -12,6 +12,10 @@ if [ -z "${CONTROL:-}" ]; then
   delete_id=$(get_head_id a)
 fi
 commit_sql b "UPDATE issues SET title = 'edited'"
+if [ -z "${CONTROL:-}" ]; then
+  require_stop b "foreign_key watches 1 2" sync --on-conflict ours
+  require_discards b "issues 1;users 2;watches 1 2" resolve --ours
+fi
 run_command b sync --on-conflict ours
 [ -n "${CONTROL:-}" ] || run_command b revert "$delete_id"
 assert_one_of "$(get_outcome b sync): $(query_remote "SELECT * FROM issues, users, watches")" "ok: 1,edited,2,,1,2"

@@ -49,3 +49,7 @@ first asserts the rows without the discarded write, then makes that write again 
 | `resolutions::update_under_the_key_of_a_discarded_move_cannot_win`, `update_is_discarded_with_the_move_of_its_row_and_can_be_repeated`, `update_cannot_win_against_a_delete_of_the_row_that_an_undeliverable_commit_moved` | The update was written again under another key. | The other side wins, and the update is repeated. | No write follows its row to another key. |
 | `resolutions::winning_revert_undoes_the_opposing_deletes_of_its_version` | A delete at a newer version lost too. | That delete has no conflict, and is reverted separately. | Its author never had the reverted delete. |
 | The script `migration/ours_delete_is_refused_against_reinsert_after_rekey` | An expected failure wanted the new row deleted. | The new row stays without a conflict, and a second delete removes it. | Two deletes of one row merge. |
+| `equal_moves::counter_of_a_row_that_both_sides_archive_counts_once`, `increment_of_a_discarded_archived_row_conflicts_or_is_listed`, and the scripts `migration/ours_of_equal_move_drops_increment_of_same_commit`, `ours_of_moved_row_drops_unrelated_insert` | An unattended `ours` finished or was refused. | It stops, and `resolve --ours` lists the insert. | Only a migration has brought our row to that key. |
+| The scripts `merge/restored_parent_lacks_child_of_rekeyed_parent`, `revert_lacks_child_of_two_deleted_parents`, `ours_deletes_user_that_other_clone_restored`, `ours_restores_parent_but_keeps_own_null`, `ours_deletes_child_of_rekeyed_row` | The resolution ran the action of the other parent. | An unattended `ours` stops, and `--sql` or `--ours` gives the same rows. | A merge runs no action. |
+| The script `merge/ours_delete_is_refused_for_restored_grandchild` | `ours` was refused. | It stops, and `resolve --ours` finishes. | Overruling a resolution causes a further conflict. |
+| The script `merge/undone_key_update_loses_row_to_later_delete` | An unattended `ours` finished. | It stops, and `resolve --ours` gives the same rows. | Another commit has written a key of the operation. |

@@ -31,7 +31,6 @@ first asserts the rows without the discarded write, then makes that write again 
 | `resolution_scope::earlier_value_of_a_unique_cell_loses_too_and_needs_a_choice_for_its_successor` | Only the newest value lost. | Both lose, the first value conflicts again, and `--sql` gives the same rows. | The same. |
 | `resolution_scope::sql_on_one_of_two_inserted_rows_lists_the_other_as_discarded` | The inserts merged by cell, as the second case of `sql_resolves_only_the_cells_that_it_assigns`. | Our insert is discarded and listed. | One of two different inserts loses whole. |
 | `restored_children::child_that_lost_to_a_late_delete_does_not_return_with_its_migrated_parent`, `writes_that_have_lost_to_a_delete_do_not_return_with_their_row` | The writes returned with the row. | They are repeated. | Nothing returns implicitly. |
-| `restored_children::ours_stops_before_it_discards_a_direct_delete_with_a_losing_cascade` | The direct delete was a second conflict. | An unattended `ours` stops. `resolve --ours` discards it, and it is repeated. | A restore discards all losing writes to its key. |
 | `restored_children::row_is_inserted_again_after_a_retired_delete_that_its_child_had_left` | `ours` wrote the row again. | It stops, `theirs` wins, and the row is inserted. | A retired delete cannot lose. |
 | `uncaused_actions::child_returns_to_a_parent_whose_key_was_updated_twice`, `restored_child_does_not_pass_to_another_row_with_the_key_of_its_deleted_parent`, `reference_returns_with_a_parent_that_a_later_round_restores`, `child_that_two_cascades_deleted_returns_with_its_other_parent` | The resolution ran the action of the second parent. | An unattended `ours` stops, and `--sql` or `--ours` gives the same rows. | A merge runs no action. |
 | `uncaused_actions::child_that_a_resolution_has_deleted_does_not_return_with_its_other_parent` | The child returned. | It is repeated. | Nothing returns implicitly. |
@@ -49,7 +48,7 @@ first asserts the rows without the discarded write, then makes that write again 
 | `resolutions::update_under_the_key_of_a_discarded_move_cannot_win`, `update_is_discarded_with_the_move_of_its_row_and_can_be_repeated`, `update_cannot_win_against_a_delete_of_the_row_that_an_undeliverable_commit_moved` | The update was written again under another key. | The other side wins, and the update is repeated. | No write follows its row to another key. |
 | `resolutions::winning_revert_undoes_the_opposing_deletes_of_its_version` | A delete at a newer version lost too. | That delete has no conflict, and is reverted separately. | Its author never had the reverted delete. |
 | The script `migration/ours_delete_is_refused_against_reinsert_after_rekey` | An expected failure wanted the new row deleted. | The new row stays without a conflict, and a second delete removes it. | Two deletes of one row merge. |
-| `equal_moves::counter_of_a_row_that_both_sides_archive_counts_once`, `increment_of_a_discarded_archived_row_conflicts_or_is_listed`, and the scripts `migration/ours_of_equal_move_drops_increment_of_same_commit`, `ours_of_moved_row_drops_unrelated_insert` | An unattended `ours` finished or was refused. | It stops, and `resolve --ours` lists the insert. | Only a migration has brought our row to that key. |
+| `equal_moves::counter_of_a_row_that_both_sides_archive_counts_once`, `increment_of_a_discarded_archived_row_conflicts_or_is_listed` | An unattended `ours` finished. | It stops, and `resolve --ours` lists the insert. | Only a migration has brought our row to that key. |
 | The scripts `merge/restored_parent_lacks_child_of_rekeyed_parent`, `revert_lacks_child_of_two_deleted_parents`, `ours_deletes_user_that_other_clone_restored`, `ours_restores_parent_but_keeps_own_null`, `ours_deletes_child_of_rekeyed_row` | The resolution ran the action of the other parent. | An unattended `ours` stops, and `--sql` or `--ours` gives the same rows. | A merge runs no action. |
 | The script `merge/ours_delete_is_refused_for_restored_grandchild` | `ours` was refused. | It stops, and `resolve --ours` finishes. | Overruling a resolution causes a further conflict. |
 | The script `merge/undone_key_update_loses_row_to_later_delete` | An unattended `ours` finished. | It stops, and `resolve --ours` gives the same rows. | Another commit has written a key of the operation. |

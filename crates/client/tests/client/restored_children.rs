@@ -76,15 +76,16 @@ fn row_is_inserted_again_after_a_retired_delete_that_its_child_had_left() {
 }
 
 #[test]
-fn ours_stops_before_it_discards_a_direct_delete_with_a_losing_cascade() {
+fn direct_delete_that_a_losing_cascade_had_hidden_needs_its_own_choice() {
     let script = "a push DELETE FROM comments
          b commit UPDATE comments SET body = 'edited'
          b push DELETE FROM issues
          c commit UPDATE issues SET title = 'new'
-         c stop ours => existence: issues a
+         c sync => conflict
          c resolve ours
-         c SELECT body FROM comments => edited
-         c push DELETE FROM comments
+         c conflicts => existence
+         c resolve theirs
+         c sync
          remote SELECT title, (SELECT count(*) FROM comments) FROM issues => new|0";
     run_scenario(SCHEMA, ROWS, script);
 }

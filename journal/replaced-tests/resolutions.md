@@ -31,6 +31,7 @@ first asserts the rows without the discarded write, then makes that write again 
 | `resolution_scope::earlier_value_of_a_unique_cell_loses_too_and_needs_a_choice_for_its_successor` | Only the newest value lost. | Both lose, the first value conflicts again, and `--sql` gives the same rows. | The same. |
 | `resolution_scope::sql_on_one_of_two_inserted_rows_lists_the_other_as_discarded` | The inserts merged by cell, as the second case of `sql_resolves_only_the_cells_that_it_assigns`. | Our insert is discarded and listed. | One of two different inserts loses whole. |
 | `restored_children::child_that_lost_to_a_late_delete_does_not_return_with_its_migrated_parent`, `writes_that_have_lost_to_a_delete_do_not_return_with_their_row` | The writes returned with the row. | They are repeated. | Nothing returns implicitly. |
+| `restored_children::direct_delete_that_a_losing_cascade_had_hidden_needs_its_own_choice` | `theirs` kept the direct delete. | Both conflicting writes are theirs, so `ours` discards the delete, which is repeated. | A choice discards only the losing side's writes. |
 | `restored_children::row_is_inserted_again_after_a_retired_delete_that_its_child_had_left` | `ours` wrote the row again. | It stops, `theirs` wins, and the row is inserted. | A retired delete cannot lose. |
 | `uncaused_actions::child_returns_to_a_parent_whose_key_was_updated_twice`, `restored_child_does_not_pass_to_another_row_with_the_key_of_its_deleted_parent`, `reference_returns_with_a_parent_that_a_later_round_restores`, `child_that_two_cascades_deleted_returns_with_its_other_parent` | The resolution ran the action of the second parent. | An unattended `ours` stops, and `--sql` or `--ours` gives the same rows. | A merge runs no action. |
 | `uncaused_actions::child_that_a_resolution_has_deleted_does_not_return_with_its_other_parent` | The child returned. | It is repeated. | Nothing returns implicitly. |

@@ -81,11 +81,11 @@ fn direct_delete_that_a_losing_cascade_had_hidden_needs_its_own_choice() {
          b commit UPDATE comments SET body = 'edited'
          b push DELETE FROM issues
          c commit UPDATE issues SET title = 'new'
-         c sync => conflict
+         c stop ours => existence: comments 1
+         c resolve theirs => conflict
          c resolve ours
-         c conflicts => existence
-         c resolve theirs
-         c sync
+         c SELECT body FROM comments => edited
+         c push DELETE FROM comments
          remote SELECT title, (SELECT count(*) FROM comments) FROM issues => new|0";
     run_scenario(SCHEMA, ROWS, script);
 }

@@ -75,3 +75,8 @@ commit for 1,024 moves. It separated 48,000 rows, and did not finish 250,000 wit
 `scripts/fixtures/resolutions.sh` archives what release 0.2.0 wrote: resolutions, reverts, separations, a provisional write, a stopped
 merge, an aborted migration and uncommitted key updates. `merge/released_histories_merge_alike` writes random histories with that release, and
 continues each with both programs. It does not cover `recover`.
+
+In 36 seeds, every current root hash and every restored backup agreed. Each compared sync and branch merge either gave equal root hashes in both programs,
+or stopped in both. Three seeds differ in one `--as-of` revision, which lies before the commit that separates or resolves its rows, so that no log
+ever had that state. In the seeds 17 and 23, a moved row gets the next ordinal, because a move now skips keys that have retracted writes. In
+the seed 26, the read is refused with a conflict. The comparison of those three seeds ends there. The script runs the seeds 1 to 4 by default.

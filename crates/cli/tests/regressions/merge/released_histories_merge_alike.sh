@@ -63,7 +63,7 @@ get_root_hash() { "$binary" -C "$1" verify --json | jq -r .root_hash; }
 # record_step NAME CLONE ARGUMENT...: prints NAME with the outcome and the root hash.
 record_step() { echo "$1 $(get_outcome "${@:2}" 2>>steps.log) $(get_root_hash "$2")"; }
 
-continue_history() {
+read_history() {
   local clone distance
   for clone in {a,b,c,topic,late}$1; do
     echo "read-${clone%"$1"} ok $(get_root_hash "$clone")"
@@ -72,6 +72,10 @@ continue_history() {
         "SELECT * FROM issues; SELECT * FROM comments; SELECT * FROM events" 2>/dev/null | cksum | tr ' ' -)"
     done
   done
+}
+
+continue_history() {
+  local clone
   run_command . restore "backup$1" "$cluster_url/restored$1"
   run_command . clone "$cluster_url/restored$1" "restored$1"
   echo "restore ok $(get_root_hash "restored$1")"
@@ -91,13 +95,13 @@ continue_history() {
 binary=$released_binary
 for seed in $seeds; do
   generate_history "$seed" "${seed}_old"
-  continue_history "${seed}_old" >"steps-$seed"
   generate_history "$seed" "${seed}_new"
+  { read_history "${seed}_new"; continue_history "${seed}_old"; } >"steps-$seed"
 done
 stop_nodes TERM 1
 binary=$current_binary
 start_cluster
-for seed in $seeds; do continue_history "${seed}_new" >>"steps-$seed"; done
+for seed in $seeds; do { read_history "${seed}_new"; continue_history "${seed}_new"; } >>"steps-$seed"; done
 
 differences=
 for seed in $seeds; do

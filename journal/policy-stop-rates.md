@@ -27,7 +27,7 @@ The load test with node faults was not repeated.
 
 ## The merge guard against release 0.2.0
 
-The guard replaced the choice rules, so the count was repeated with release 0.2.0 (96a49a3) and with 05f549fb. Each binary ran the same
+The guard replaced the choice rules, so the count was repeated with release 0.2.0 (96a49a3), 05f549fb and 94890b78. Each binary ran the same
 seeded histories on three clones and one node of its own. A sync draws `ours` or `theirs` with equal probability. After a stop, the clone
 runs `merge --abort` and `sync --on-conflict theirs`. Each history ends with one sync of each clone under `theirs`.
 
@@ -35,13 +35,16 @@ An *ordinary* history has 50 actions on six issues, of which 30% are syncs and 5
 comment with its counter, add an issue, a dependency or a `KEEP` event, add or remove a label, or delete a comment or an issue with its cascades.
 One edit in ten stays uncommitted. No key changes, and nothing is reverted. The *dense* histories are those of three clones above.
 
-| Histories | Policy | Stops / syncs with conflicts, 0.2.0 | The same, 05f549fb |
-|---|---|---|---|
-| Ordinary, seeds 0..200 | `ours` | 0 / 121 | 3 / 123 (2.4%) |
-| | `theirs` | 0 / 215 | 0 / 215 |
-| Dense, seeds 0..200 | `ours` | 24 / 166 (14.5%) | 34 / 168 (20.2%) |
-| | `theirs` | 0 / 360 | 0 / 369 |
+| Histories | Policy | Stops / syncs with conflicts, 0.2.0 | The same, 05f549fb | The same, 94890b78 |
+|---|---|---|---|---|
+| Ordinary, seeds 0..200 | `ours` | 0 / 121 | 3 / 123 (2.4%) | 0 / 123 |
+| | `theirs` | 0 / 215 | 0 / 215 | 0 / 215 |
+| Dense, seeds 0..200 | `ours` | 24 / 166 (14.5%) | 34 / 168 (20.2%) | 25 / 168 (14.9%) |
+| | `theirs` | 0 / 360 | 0 / 369 | 0 / 373 |
 
-`theirs` finished after every stop. The two binaries' rows can differ after a resolution, so later syncs of a history are not always the same merge.
-Of the 3,598 ordinary syncs up to the first such difference, two had a conflict only with the guard. In both, two clones deleted one issue, and the second had seen a write
+`theirs` finished after every stop. The stops of 05f549fb in ordinary histories led to `merge/losing_delete_drops_child_of_its_own_side`: a losing
+delete also discarded the insert of a child that only its side had. The last column follows that fix, on the same seeds, and other changes lie between the two commits.
+
+The binaries' rows can differ after a resolution, so later syncs of a history are not always the same merge. Of the 3,636 ordinary syncs up to
+the first such difference, two had a conflict with 94890b78 and none with 0.2.0. In both, two clones deleted one issue, and the second had seen a write
 that the first had discarded with `ours`.

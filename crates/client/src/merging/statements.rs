@@ -48,6 +48,10 @@ impl Merging<'_> {
                     if !is_complete {
                         continue;
                     }
+                    // No write settles whether an earlier one is in effect.
+                    if is_cell_conflict(conflict) && merge.is_disputed(conflict)? {
+                        choices.push((runs.get_shown_side(), conflict.clone()));
+                    }
                 }
                 Decision::Correct { counters } => corrected_counters.extend(counters),
             }

@@ -361,3 +361,22 @@ fn cascade_does_not_follow_a_reference_whose_key_has_passed_to_another_row() {
         remote SELECT title FROM comments JOIN issues ON issues.id = issue => one";
     run_scenario(ISSUES, ISSUE, script);
 }
+
+#[test]
+fn statement_resolves_a_cell_whose_write_was_both_confirmed_and_reverted() {
+    for title in ["first", "", "third"] {
+        let remote = Remote::start(&MIGRATIONS, ROWS);
+        let [author, other] = ["author", "other"].map(|name| remote.create_clone(name));
+        author.commit_sql("UPDATE titles SET title = 'first'");
+        author.sync();
+        other.commit_sql("UPDATE titles SET title = 'second'");
+        other.repository.sync(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+        author.revert("HEAD").unwrap();
+        assert_fails(author.try_sync(), ErrorCode::Conflict);
+
+        let report = author.resolve_with_sql(&format!("UPDATE titles SET title = '{title}'"));
+        assert_eq!(report.unwrap().remaining_count, 0);
+        assert_converged(&remote, &[&author, &other]);
+        assert_eq!(other.query("SELECT title FROM titles"), title);
+    }
+}

@@ -33,9 +33,10 @@ pub use self::origins::ConflictOrigin;
 use self::restore::{Restore, list_amendments};
 pub use self::rounds::{ResolveOptions, ResolvedMerge};
 pub use self::separation::SeparationOptions;
+use self::sides::Sides;
 use crate::{
-    Branch, CommitContent, CommitId, Conflicted, History, MergeRequest, Result, Timeline, WriteId,
-    WriteTarget,
+    Branch, CommitContent, CommitId, Conflict, Conflicted, History, MergeRequest, Result, Timeline,
+    WriteId, WriteTarget,
 };
 
 /// One side of a conflict.
@@ -124,6 +125,18 @@ impl<'a> ConflictedMerge<'a> {
         }
         let rows = self.history.get_head_at(branch, version)?;
         Ok(Some(rows.get_row(self.history.get_nodes(), row.table, &row.key)?))
+    }
+
+    /// Returns whether the sides disagree on whether a write to a cause of `conflict` is in effect.
+    pub fn is_disputed(&self, conflict: &Conflict) -> Result<bool> {
+        Sides::run(self, |sides| {
+            for target in conflict.causes.iter().filter(|it| sides.is_amendable(it.version)) {
+                if sides.read_target(target)?.is_disputed() {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
     }
 }
 

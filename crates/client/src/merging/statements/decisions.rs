@@ -218,7 +218,7 @@ impl<'a> StatementRuns<'a> {
         Ok(self.changes_any_row(&conflict.rows)?.then_some(Decision::Correct { counters }))
     }
 
-    fn get_shown_side(&self) -> Side {
+    pub fn get_shown_side(&self) -> Side {
         self.merge.incoming_side.to_opposite()
     }
 

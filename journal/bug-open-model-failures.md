@@ -15,7 +15,6 @@ inferred the causes from them.
 | Seed of the command model | Failure |
 |---|---|
 | 24, 1101 | `ours` supersedes a write of a retired version, and lists nothing |
-| 45 | One side has confirmed a write that the other has reverted. `resolve --sql` of that cell succeeds, and the conflict remains |
 | 141 | `resolve --sql` in a branch merge at a retired version hints at `sync`, which does not help |
 | 177 | `--on-conflict theirs` stops a branch merge at a consequence of a migration |
 | 299 | `ours` discards the other side's newest write to a cell, and reveals its write at an older version instead of ours |

@@ -226,8 +226,17 @@ impl Ledger {
                 || contents.orphaned_notes.contains(&id)
                 || later.any(overwrites);
         };
+        let is_losing_delete = |id: &WriteId| {
+            let other = &self.writes[id];
+            (other.effect, &other.row) == (Effect::Delete, &write.row)
+                && self.overruled.contains(id)
+        };
         match write.effect {
             Effect::Insert => true,
+            // It cancelled an uncommitted reinsert, and the delete of the former row has lost.
+            Effect::Delete if write.cancels_insert && write.seen.iter().any(is_losing_delete) => {
+                true
+            }
             // It cancelled an uncommitted insert or had another key, and another clone has inserted the row.
             Effect::Delete => is_reinserted(write) || self.has_other_key(id, contents),
             Effect::Increment(_) => count_increments(write, contents) == Some(1),

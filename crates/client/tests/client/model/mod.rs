@@ -29,7 +29,6 @@ const MIGRATION_EFFECT: &str = "an unrelated migration has an effect";
 
 const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (24, "superseded_retired_write_is_not_listed", "lost write"),
-    (45, "sql_does_not_resolve_kept_and_reverted_cell", "stranded clone"),
     (141, "hint_of_sql_at_retired_version_loops", "stranded clone"),
     (177, "theirs_stops_at_consequence", "refused theirs"),
     (192, "late_delete_meets_no_reinsert", MIGRATION_EFFECT),

@@ -63,9 +63,6 @@ pub fn find_listed_changes(
         let rows = batch.snapshots.iter().flatten();
         let tokens = rows.filter(|(_, row)| Some(&row.key) == key.as_ref()).map(|(&it, _)| it);
         let tokens = tokens.collect_vec();
-        let has_version = |id: &ChangeId| {
-            ledger.events[id.0].version.is_none_or(|version| version == write.schema_version.0)
-        };
         // The write of a key has all cells of its row.
         let is_named = |change: &Change| {
             let column = match change.effect {
@@ -74,13 +71,11 @@ pub fn find_listed_changes(
             };
             tokens.contains(&change.token) && (write.column.is_none() || write.column == column)
         };
-        changes.extend(
-            batch
-                .list_changes(ledger)
-                .into_iter()
-                .filter(|(id, change)| has_version(id) && is_named(change))
-                .map(|it| it.0),
-        );
+        let mut named = batch.list_changes(ledger);
+        // A migration either converts the uncommitted edits, or leaves them at their version.
+        let get_version = |id: &ChangeId| ledger.events[id.0].version.unwrap_or(0);
+        named.retain(|(id, it)| is_named(it) && get_version(id) <= write.schema_version.0);
+        changes.extend(named.into_iter().map(|(id, _)| id).max_set_by_key(get_version));
     }
     changes
 }
@@ -104,7 +99,8 @@ pub fn check_winning_changes(
         known.contains(&id.0) && ledger.get_status(id, known) == status
     };
     let is_winning = |&&id: &&ChangeId| {
-        has_status(winner, id, Status::Required) && !has_status(loser, id, Status::Discarded)
+        has_status(winner, id, Status::Required)
+            && (!loser.contains(&id.0) || has_status(loser, id, Status::Required))
     };
     if let Some(id) = decision.discarded.iter().find(is_winning) {
         return Err(format!("property 6, discarded write of the winner: change {id:?}"));

@@ -231,11 +231,20 @@ impl Runner {
         uncommitted: &Batch,
     ) -> Result<(), String> {
         self.log("listing", format_listing(&listing));
+        let has_sql = !changes.is_empty();
+        if let Some(commit) = commit {
+            let changes = changes.into_iter();
+            let events: EventSet =
+                changes.map(|it| self.add_event(Action::Write(vec![it]))).collect();
+            let [ours, theirs] = sides.each_ref().map(|side| side.rows.clone());
+            let snapshots = vec![ours, theirs, self.read_head()?.rows];
+            self.add_commit(commit, Batch { events, snapshots, ..Batch::default() });
+        }
         let [discarded, kept] = [&listing.discarded, &listing.kept]
             .map(|writes| find_listed_changes(&self.ledger, writes, &self.commits, uncommitted));
         let decision = Decision { discarded, kept };
         if let Ok(side) = winners.iter().all_equal_value()
-            && changes.is_empty()
+            && !has_sql
         {
             let [ours, theirs] = sides.each_ref().map(|side| &side.events);
             let sides = if *side == Side::Ours { [ours, theirs] } else { [theirs, ours] };
@@ -253,13 +262,6 @@ impl Runner {
             batch.dropped_writes.extend(writes);
             let id = self.add_event(Action::Resolution(decision));
             self.get_user_mut().uncommitted.events.insert(id);
-        }
-        if let Some(commit) = commit {
-            let changes = changes.into_iter();
-            let events: EventSet =
-                changes.map(|it| self.add_event(Action::Write(vec![it]))).collect();
-            let snapshots = vec![self.read_head()?.rows];
-            self.add_commit(commit, Batch { events, snapshots, ..Batch::default() });
         }
         Ok(())
     }

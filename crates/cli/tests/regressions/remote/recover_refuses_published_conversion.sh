@@ -7,6 +7,8 @@ publish_migration a "ALTER TABLE t ALTER COLUMN code TYPE INTEGER"
 # The control's late value has no leading zero.
 commit_sql b "INSERT INTO t VALUES (2, '$([ -n "${CONTROL:-}" ] || echo 00)7')"
 run_command b migrate
+# The loss of the zeros is a conflict, which the author accepts.
+try_command b sync || run_command b resolve --ours
 sync_clones b a
 push_sql a "INSERT INTO t VALUES (3, 3)"
 [ "$(query_remote "SELECT * FROM t")" = "1,5;2,7;3,3" ] || fail_setup "the remote lacks the late commit"

@@ -8,7 +8,6 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 
 - [`--as-of` fails for some commits after an irreproducible migration](bug-open-as-of-after-irreproducible-migration.md)
 - [The children of two equal rows end up on one](bug-children-of-equal-rows.md)
-- [Choices over key updates that the check of a resolution misses](bug-open-choices-over-key-updates.md)
 - [A child stays deleted if its two parents return concurrently](bug-concurrent-return-of-parents.md)
 - [A conflict that a much later commit has removed is reported](bug-open-conflict-of-first-request.md)
 - [A delete removes one of the identical rows that have replaced its row](bug-delete-takes-late-identical-insert.md)
@@ -64,6 +63,7 @@ Each of these names a script that is still expected to fail.
 
 ## Others
 
+- [Choices over key updates that the check of a resolution misses](bug-choices-over-key-updates.md)
 These are fixed, unless their file says otherwise.
 
 - [`migrate abort` lost a delete, and reordered an uncommitted write](bug-abort-loses-or-reorders-writes.md)

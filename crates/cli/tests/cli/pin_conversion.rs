@@ -86,17 +86,23 @@ fn interrupted_conversion_never_leaves_a_clone_unpinned() {
             process.kill();
             let process =
                 if seed % 8 == 0 { process.spawn_process() } else { process.lose_power() };
+            // A collection also keeps the chunks of the former state until the new one is durable.
             let is_converted = read_generation(&process) > initial_generation;
-            let expected_count = if is_converted { converted_count } else { initial_count };
-            assert_eq!(count_live_chunks(&process), expected_count, "{name}, seed {seed}");
+            let count = count_live_chunks(&process);
+            assert!(
+                count == initial_count || is_converted && count == converted_count,
+                "{name}, seed {seed}: {count} chunks"
+            );
             let mut report = open_clone(&process, name).unwrap().verify().unwrap();
-            // The stashed changes have a random nonce, whose encoding varies in length.
+            // The time and the nonce of the stashed changes affect the lengths and boundaries of chunks.
             if is_dirty {
                 report.byte_count = expected_report.byte_count;
+                report.chunk_count = expected_report.chunk_count;
             }
             assert_eq!(report, expected_report);
             assert_eq!(process.get_metadata(&state_path).unwrap().link_count, 1);
-            assert_eq!(count_live_chunks(&process), converted_count, "{name}, seed {seed}");
+            let expected_count = if is_converted { count } else { converted_count };
+            assert_eq!(count_live_chunks(&process), expected_count, "{name}, seed {seed}");
         }
     }
 }

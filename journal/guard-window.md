@@ -48,8 +48,9 @@ A key change over a changed base row reads the version's writes to that key, to 
 | Report a violation only if no merged state had its witnesses with their present status | Chosen |
 
 The merged states are the log, the incoming log entries, the commits of 0.1.0 and the resolving writes of the key. A
-history of the new rules has no such state, so the test changes none of its results. It also removes any violation that
-only the cut of the window produces. It runs only after a rule has failed.
+history of the new rules has no such state, so the test changes none of its results if the witnesses are complete. That condition
+is the weak point of this design: five of the faults below were a violation that counted as accepted. The test runs only after a
+rule has failed.
 
 A resolving write of an older version must not count. `resolve --sql` on a late cell would otherwise accept a newer
 version's delete of that row, and lose the write that it has just made.

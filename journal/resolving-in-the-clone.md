@@ -55,6 +55,9 @@ A model tester then found three more, of which the first two came from carrying 
 - A cascade moved a child whose reference was itself in conflict. One rule now covers the three cascades: an action is refused if a side has the
   reference, and may mean another row by it.
 
+A last one needed three commands: an update of a child whose insert an earlier choice had discarded inserted that child again, under another parent.
+An update is now refused if its choice removes its row.
+
 A `moved` conflict needs a side. So does the conflict of a key that neither side has any more.
 
 ### Retirement

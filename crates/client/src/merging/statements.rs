@@ -155,6 +155,15 @@ fn apply_choices(
         choose_sides(draft, &next, &dependents)?;
     };
     let rows = merge.history.get_head_at(&branch, first.version)?;
+    // An update does not insert its row again, because the references of that row would not be checked.
+    for row in winners.keys() {
+        let has_row = |rows: &Snapshot| {
+            rows.get_rows_tree(row.table).contains_key(merge.history.get_nodes(), &row.key)
+        };
+        if has_row(&runs.start)? && has_row(&runs.result.snapshot)? && !has_row(&rows)? {
+            return Err(require_side(first));
+        }
+    }
     for (row, change) in changes.iter().filter(|(row, _)| !winners.contains_key(row)) {
         let current = rows.get_row(merge.history.get_nodes(), row.table, &row.key)?;
         if current != change.before && current != change.after {

@@ -380,3 +380,19 @@ fn statement_resolves_a_cell_whose_write_was_both_confirmed_and_reverted() {
         assert_eq!(other.query("SELECT title FROM titles"), title);
     }
 }
+
+#[test]
+fn update_does_not_bring_a_discarded_child_back_under_another_parent() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues, body TEXT)";
+    let script = "a push INSERT INTO comments VALUES (7, 1, NULL)
+        b commit DELETE FROM issues; INSERT INTO issues VALUES (1, 'new')
+        b stop => foreign_key: comments 7, issues 1
+        b attempt UPDATE comments SET body = 'first'
+        b resolve ours comments
+        b attempt UPDATE comments SET body = 'second' => refused
+        b resolve theirs
+        b sync
+        remote SELECT title, (SELECT count(*) FROM comments) FROM issues => new|0";
+    run_scenario(schema, "INSERT INTO issues VALUES (1, 'old')", script);
+}

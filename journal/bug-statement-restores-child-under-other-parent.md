@@ -13,11 +13,12 @@ A second update of the body completes the merge, with the comment under the new 
 
 ## Cause
 
-It was not traced. The second statement seems to insert the shown row again, with a reference that counts as assigned.
+The second statement chose a side, after which the row was absent. [Carrying its result over](resolving-in-the-clone.md#statements) then inserted the row
+again, as a write of the resolution, whose reference means the present parent.
 
 ## Fix
 
-None. Resolving the last conflict with `--ours` leaves no comment.
+Statements that update a row are refused if their choice removes that row. The hint is to choose a side and repeat them.
 
 ## Attempts that failed
 
@@ -29,4 +30,4 @@ None.
 
 ## Tests
 
-The script, which is an expected failure.
+The script, and `update_does_not_bring_a_discarded_child_back_under_another_parent` in `crates/client/tests/client/sql_resolutions.rs`.

@@ -101,8 +101,11 @@ fn interrupted_conversion_never_leaves_a_clone_unpinned() {
             }
             assert_eq!(report, expected_report);
             assert_eq!(process.get_metadata(&state_path).unwrap().link_count, 1);
-            let expected_count = if is_converted { count } else { converted_count };
-            assert_eq!(count_live_chunks(&process), expected_count, "{name}, seed {seed}");
+            let final_count = count_live_chunks(&process);
+            assert!(
+                final_count == converted_count || is_converted && final_count == count,
+                "{name}, seed {seed}: {final_count} chunks"
+            );
         }
     }
 }

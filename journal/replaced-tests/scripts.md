@@ -26,3 +26,4 @@ histories of `ours_discards_write_after_set_null`, `ours_restores_row_without_re
 | `merge/ours_restores_former_parent_after_migration` | The parent stayed deleted, or `ours` stopped | Its delete is listed and repeated | A cascade and its cause are one operation |
 | `merge/ours_undoes_unlisted_key_update_of_child` | The key update stayed, or `ours` stopped | It is listed and repeated | A key change depends on the cell writes that its author had |
 | `merge/ours_is_refused_although_retired_delete_had_no_action` | `ours` wrote the row again | `ours` stops, `theirs` lists the update, and it is repeated | A retired write cannot lose, except in a cell |
+| `merge/concurrent_revert_lacks_child_of_two_parents`, `concurrent_resolutions_lack_child_of_two_parents`, `confirmed_delete_drops_revert_of_both_parents`, `second_resolution_lacks_child_of_two_parents`, `second_resolution_lacks_child_of_equal_deletes` | `ours` restored one parent, and the child returned with the other | `ours` stops at the child. A user's `ours` lists both deletes and restores both parents at once, so the child never waits for its second parent | An unattended `ours` stops before writes that no conflict names |

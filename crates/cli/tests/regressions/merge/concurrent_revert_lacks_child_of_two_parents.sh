@@ -8,6 +8,8 @@ commit_sql a "DELETE FROM issues"
 push_sql a "DELETE FROM users"
 delete_id=$(get_head_id a)
 commit_sql b "UPDATE issues SET title = 'keep'"
+require_stop b "foreign_key comments 1" sync --on-conflict ours
+require_discards b "comments 1;issues 1;users 1" resolve --ours
 run_command b sync --on-conflict ours
 [ -z "${CONTROL:-}" ] || run_command a sync
 run_command a revert "$delete_id"

@@ -9,6 +9,10 @@ commit_sql a "DELETE FROM issues"
 push_sql a "DELETE FROM users"
 commit_sql b "UPDATE issues SET title = 'keep'"
 [ -z "${CONTROL:-}" ] || commit_sql b "UPDATE users SET name = 'keep'"
+if [ -z "${CONTROL:-}" ]; then
+  require_stop b "foreign_key comments 1" sync --on-conflict ours
+  require_discards b "comments 1;issues 1;users 1" resolve --ours
+fi
 run_command b sync --on-conflict ours
 commit_sql c "UPDATE users SET name = 'keep'"
 run_command c sync --on-conflict ours

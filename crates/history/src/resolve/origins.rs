@@ -42,7 +42,6 @@ impl Choice<'_> {
 
         if decision.needs_search
             || self.has_unrelated_writes(conflict, decision)?
-            || self.discards_row_for_key_change(conflict, decision)?
             || self.has_counted_row(conflict, decision)?
         {
             return Ok(SideEffect);
@@ -145,65 +144,6 @@ impl Choice<'_> {
             }
         }
         Ok(false)
-    }
-
-    /// Returns whether `decision` discards a row that could have stayed beside a key change: an insert or
-    /// a key change that meets one of the winner, or a key change that only depends on a discarded write.
-    fn discards_row_for_key_change(
-        &self,
-        conflict: &Conflict,
-        decision: &Decision,
-    ) -> Result<bool> {
-        let (sides, mut discards_row) = (self.sides, false);
-        let is_dependent = conflict.kind.is_write_conflict()
-            && decision.targets.iter().any(|it| it.column.is_some() && self.has_lost(it));
-        for key in decision.discards.iter().map(|it| &it.target).filter(|it| it.column.is_none()) {
-            let history = sides.read_target(key)?;
-            let losing = self.resolution.list_losing(sides, self.get_loser(), key, &history);
-            for write in history
-                .list_effective(|_| true)
-                .into_iter()
-                .filter(|it| losing.contains(&&it.stamp))
-            {
-                if write.is_key_change() && is_dependent {
-                    return Ok(true);
-                }
-                discards_row |= write.is_key_change() || !write.is_delete();
-            }
-        }
-        if !discards_row {
-            return Ok(false);
-        }
-        let is_reference =
-            matches!(conflict.kind, ConflictKind::ForeignKey | ConflictKind::ReusedKey);
-        let mut has_winning_insert = false;
-        for target in &decision.targets {
-            let history = sides.read_target(target)?;
-            let winning = sides.list_exclusive(self.winner, &history);
-            for write in history
-                .list_effective(|_| true)
-                .into_iter()
-                .filter(|it| winning.contains(&&it.stamp))
-            {
-                // An update of a referenced value changes the key by which the children know their parent.
-                let is_parent = conflict.rows.first().is_some_and(|child| *child != target.row);
-                if write.is_key_change() || (is_reference && is_parent && write.is_update()) {
-                    return Ok(true);
-                }
-                has_winning_insert |= write.is_plain_insert() && !is_reference;
-            }
-        }
-        // The winner's row has another key at a later version, so only its table tells whether it moved.
-        if !has_winning_insert || conflict.version >= sides.merge.merged.get_version() {
-            return Ok(false);
-        }
-        let commits = sides.list_commits(self.winner)?;
-        let changesets = commits.iter().flat_map(|(_, commit)| &commit.changesets);
-        let mut tables =
-            changesets.filter(|it| it.version > conflict.version).flat_map(|it| &it.tables);
-        Ok(tables.any(|(table, writes)| {
-            conflict.rows.iter().any(|it| it.table == *table) && writes.has_former_keys()
-        }))
     }
 
     /// Returns whether `decision` may make a row count twice: a migration has read a row whose insert

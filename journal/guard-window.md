@@ -117,3 +117,4 @@ An unattended `ours` can discard the other side's insert or new child because ou
 that. One rule made it stop if such a write meets a key change of the winner, or if a losing key change only depends on a
 discarded write. Nine of the thirteen scripts of that kind then stopped. The rule cannot see an uncommitted key change, which
 belongs to a later stage of the merge. It also stopped several other histories, and those were not all examined.
+Commit 9c750f4b has it, with a narrower test of dependent key changes that was never built, and 86198b67 removes it.

@@ -36,3 +36,4 @@ and "lists" that it asserts the discarded writes.
 | Scripts `equal_deletes_conflict_after_one_to_many_migration`, `obsolete_conflict_stops_after_rekey` | Merge | They stop, and a choice reaches the same rows | Obsolete conflicts need a choice |
 | The controls of the scripts `ours_of_moved_row_drops_unrelated_insert` and `winning_delete_retracts_all_identical_late_inserts` | `ours` finishes | It may stop, with the remote's rows unchanged | An unattended `ours` stops before it discards an unnamed insert |
 | Scripts `delete_of_other_version_misses_insert_after_rekey`, `late_delete_misses_insert_after_rekey` | A conflict, and the new row stands | The new row stands without one, with and without the rekey. **The original outcome no longer fails**, because the rules now prescribe it | A late delete of a deleted row does not change the base |
+| Script `children_of_replaced_keyless_parent_are_quadratic` | The children merge within the CPU limit | They conflict within the same limit, and `--sql` gives all of them to the new row | The hidden key identifies a row |

@@ -28,3 +28,5 @@ A test that has a new name is listed under its former one.
 | `merge/undone_swap_restores_deleted_child` | The child stays deleted | Its delete is listed as discarded, and repeated | Rule 4: the delete had the cascade |
 | `merge/restored_parent_lacks_child_that_lost_to_{its,late}_delete`, `merge/restored_parent_lacks_children`, `merge/revert_of_revert_loses_half_of_transfer`, `merge/undone_move_loses_acknowledged_claim` | The writes that lost earlier return with their row | The earlier choice lists them, and they are repeated | Nothing returns implicitly |
 | `merge/revert_lacks_child_whose_cascade_ours_restored` | `ours` finishes | It stops. After `theirs` and a repeated delete, the revert gives the same rows | An unattended `ours` does not overrule another resolution |
+| `merge/node_pause_causes_false_conflict_after_ours` | An equal write of a third clone merges | It stops with and without the pause, and the choice gives the same value | Rule 6: `ours` discards the write that it overwrote |
+| `merge/outage_lets_older_value_replace_acknowledged_one` | `ours` finds no conflict, and the newer value stays | The two resolutions conflict with and without the outage, and `theirs` keeps that value. `ours` would restore the older one, and list that | Every resolution confirms its winner |

@@ -31,7 +31,7 @@ pub enum Action {
 }
 
 /// The parameters of a kind of history. The lists of pairs hold relative frequencies.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Mix {
     /// The size of each key space.
     pub key_count: i64,

@@ -26,6 +26,14 @@ use itertools::Itertools;
 use self::generator::{Generator, Mix};
 use self::world::{Statistics, World};
 
+/// The histories that `journal/bug-open-oracle-histories.md` describes, each with the kind of its failure.
+const EXPECTED_FAILURES: &[(Mix, u64, &str)] = &[
+    (Mix::RESOLUTIONS, 240, "a choice restored a write that neither side had in effect"),
+    (Mix::RESOLUTIONS, 279, "a choice restored a write that neither side had in effect"),
+];
+
+const ACTION_COUNT: u64 = 50;
+
 /// Returns the world after `steps` of the history `seed`, and the message of its failure.
 fn run_steps(seed: u64, mix: &Mix, steps: &[u64]) -> (World, Option<String>) {
     let mut generator = Generator::new(seed, mix.clone());
@@ -60,17 +68,22 @@ fn describe_failure(seed: u64, mix: &Mix, mut steps: Vec<u64>, kind: &str) -> St
     format!("{}\n{}", world.trace.join("\n"), message.unwrap_or_default())
 }
 
-/// Runs the histories `seeds` of `mix`, and returns how often each event has occurred.
-fn run_histories(mix: Mix, seeds: Range<u64>) -> Statistics {
-    let seeds = std::env::var("ANABRANCH_ORACLE_SEEDS").map_or(seeds, |text| {
-        let (first, end) = text.split_once("..").expect("the seeds have the form FIRST..END");
-        first.parse().unwrap()..end.parse().unwrap()
-    });
-    let action_count =
-        std::env::var("ANABRANCH_ORACLE_ACTION_COUNT").map_or(50, |it| it.parse().unwrap());
+/// Runs the histories `seeds` of `mix`, and prints how often each event has occurred.
+fn run_histories(mix: Mix, seeds: Range<u64>) {
+    let seeds = match std::env::var("ANABRANCH_ORACLE_SEEDS") {
+        Ok(text) => {
+            let (first, end) = text.split_once("..").expect("the seeds have the form FIRST..END");
+            (first.parse().unwrap()..end.parse().unwrap()).collect_vec()
+        }
+        Err(_) => seeds
+            .filter(|&seed| !EXPECTED_FAILURES.iter().any(|it| it.0 == mix && it.1 == seed))
+            .collect(),
+    };
+    let action_count = std::env::var("ANABRANCH_ORACLE_ACTION_COUNT")
+        .map_or(ACTION_COUNT, |it| it.parse().unwrap());
     let (steps, results) =
         ((0..action_count).collect_vec(), Mutex::new((Statistics::new(), Vec::new())));
-    let (seed_count, seeds) = (seeds.clone().count(), Mutex::new(seeds));
+    let (seed_count, seeds) = (seeds.len(), Mutex::new(seeds.into_iter()));
     let run_seeds = || {
         while let Some(seed) = { seeds.lock().unwrap().next() } {
             let (world, message) = run_steps(seed, &mix, &steps);
@@ -97,7 +110,6 @@ fn run_histories(mix: Mix, seeds: Range<u64>) -> Statistics {
         println!("{}", describe_failure(seeds[0], &mix, steps.clone(), &kind));
     }
     assert_eq!(failure_count, 0, "{failure_count} of {seed_count} histories fail");
-    statistics
 }
 
 #[test]
@@ -118,4 +130,16 @@ fn repeated_resolutions_match_the_oracle() {
 #[test]
 fn identical_inserts_match_the_oracle() {
     run_histories(Mix::DUPLICATES, 0..100);
+}
+
+#[test]
+fn histories_that_meet_open_bugs_still_fail() {
+    for (mix, seed, expected) in EXPECTED_FAILURES {
+        let (_, message) = run_steps(*seed, mix, &(0..ACTION_COUNT).collect_vec());
+        assert_eq!(
+            message.as_deref().map(get_failure_kind).as_deref(),
+            Some(*expected),
+            "seed {seed}"
+        );
+    }
 }

@@ -1,0 +1,1 @@
+# Open differences between the engine and the oracle of the merge rules

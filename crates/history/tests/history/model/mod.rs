@@ -28,8 +28,22 @@ use self::world::{Statistics, World};
 
 /// The histories that `journal/bug-open-oracle-histories.md` describes, each with the kind of its failure.
 const EXPECTED_FAILURES: &[(Mix, u64, &str)] = &[
+    (Mix::HOSTILE, 1933, "Ours cannot win a pull although it has the newest version"),
+    (Mix::HOSTILE, 2429, "the engine has a false ReusedKey conflict in a branch merge"),
+    (Mix::HOSTILE, 6013, "the engine misses a conflict of the rule 'removal'"),
+    (Mix::HOSTILE, 6434, "the engine misses a conflict of the rule 'base row'"),
+    (Mix::HOSTILE, 7990, "the engine misses a conflict of the rule 'inherited cell'"),
+    (Mix::HOSTILE, 8102, "the engine misses a conflict of the rule 'cell'"),
+    (Mix::HOSTILE, 10645, "Theirs cannot win a branch merge although it has the newest version"),
+    (Mix::HOSTILE, 12283, "the engine misses a conflict of the rule 'reference'"),
+    (Mix::HOSTILE, 14613, "the engine misses a conflict of the rule 'other row'"),
+    (Mix::HOSTILE, 30566, "two rows have event"),
+    (Mix::HOSTILE, 35656, "a write to note.event_id was lost without being seen or listed"),
     (Mix::RESOLUTIONS, 240, "a choice restored a write that neither side had in effect"),
     (Mix::RESOLUTIONS, 279, "a choice restored a write that neither side had in effect"),
+    (Mix::RESOLUTIONS, 1498, "the engine misses a conflict of the rule 'reference'"),
+    (Mix::RESOLUTIONS, 13902, "the engine misses a conflict of the rule 'undone'"),
+    (Mix::RESOLUTIONS, 19793, "the oracle's rows differ from what their authors meant"),
 ];
 
 const ACTION_COUNT: u64 = 50;

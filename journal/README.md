@@ -7,65 +7,33 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 ## Open
 
 - [`--as-of` fails for some commits after an irreproducible migration](bug-open-as-of-after-irreproducible-migration.md)
-- [The children of two equal rows end up on one](bug-children-of-equal-rows.md)
-- [A child stays deleted if its two parents return concurrently](bug-concurrent-return-of-parents.md)
 - [A conflict that a much later commit has removed is reported](bug-open-conflict-of-first-request.md)
-- [A delete removes one of the identical rows that have replaced its row](bug-delete-takes-late-identical-insert.md)
+- [Two deletes of one key conflict although both leave no row](bug-open-deletes-of-one-key-conflict.md)
 - [A copy of a disk image replaces its original's record](bug-open-disk-image-replaces-clone-record.md)
-- [After `theirs` on equal inserts, the winner's next update conflicts](bug-equal-insert-conflicts-with-winner.md)
-- [Two equal resolutions insert their row twice under `KEEP`](bug-equal-resolutions-insert-twice.md)
-- [An insert conflicts with a late insert and delete of an identical row](bug-keep-insert-conflicts-with-late-deleted-insert.md)
-- [Two reinserts of an identical row become one if each has a child](bug-keep-reinserts-with-children-fuse.md)
-- [A late delete cannot win against a reinsert across a REKEY](bug-late-delete-cannot-win-against-reinsert.md)
-- [The switch to a migration that fills a local table holds the pushes of its branch](bug-local-step-holds-pushes.md)
+- [Open differences between the generated histories and their oracle](bug-open-generated-histories.md)
 - [The memory of a pull grows with the unpushed commits](bug-open-long-backlog-memory.md)
-- [A repeated sync does not list the rows that `COLLAPSE` dropped](bug-lost-reply-hides-collapsed-row.md)
 - [Open failures of the model tests](bug-open-model-failures.md)
-- [A late move conflicts with a copy that keeps its key](bug-move-conflicts-with-unmoved-copy.md)
-- [`ours` against an opposite resolution restores a parent without its child](bug-opposite-resolutions-of-cascade.md)
-- [`ours` is refused although our row had returned to its converted key](bug-ours-is-refused-after-return-to-converted-key.md)
+- [Open differences between the engine and the oracle of the merge rules](bug-open-oracle-histories.md)
 - [`ours` is refused for a retired delete that followed a backfill](bug-open-ours-is-refused-for-delete-after-backfill.md)
-- [`ours` is refused for a winning `ON UPDATE CASCADE`](bug-ours-refused-for-repeated-cascade.md)
-- [`ours` cannot delete a row whose grandchild a resolution has restored](bug-ours-refused-for-restored-grandchild.md)
-- [Opposite resolutions in a clone and its copy lose both writes](bug-pull-of-copy-settles-inherited-commits.md)
-- [A recovery can misidentify a branch](bug-recovery-misidentifies-branch.md)
-- [Open failures of the history simulation](bug-failures-of-generated-histories.md)
-- [The revert of an edit is lost after a concurrent separation](bug-revert-after-separation.md)
-- [A row that `resolve --sql` inserts against a delete lacks its children](bug-sql-insert-of-deleted-row-drops-children.md)
-- [`theirs` restores the deleted child of our retracted insert](bug-theirs-restores-deleted-child.md)
-- [Two reverted deletes leave a child deleted after a retirement](bug-two-reverts-lose-child-after-retirement.md)
-- [`ours` deletes an insert after an uncommitted move between two key conversions](bug-uncommitted-move-between-conversions.md)
 - [An unpushed key update of an earlier release redirects a write](bug-open-unpushed-key-update-of-earlier-release.md)
-- [A leader that its followers cannot connect to blocks bulk pushes](bug-unreachable-leader-blocks-bulk-push.md)
-- [An upgraded node rebuilds its index at every start](bug-upgraded-node-rebuilds-index.md)
 - [A winning delete retracts all identical late inserts](bug-open-winning-delete-retracts-identical-inserts.md)
-- [A write discards the resolutions of an unfinished merge](bug-write-discards-partial-resolution.md)
-- [Updates of and references to two identical late inserts go to one row](bug-writes-to-identical-late-inserts-share-row.md)
 
 ## Fixed in part
 
 Each of these names a script that is still expected to fail.
 
-- [`migrate abort` delivered a row that no user had written](bug-abort-keeps-provisional-write.md)
-- [A branch accepted a revert that `main` could not merge](bug-branch-reverts-retired-commit.md)
 - [A violation that a newer version has corrected is a conflict (open)](bug-corrected-violation.md)
-- [A download shortened the log of every clone of its store](bug-download-shortens-log.md)
 - [Two appends became one if a separate query had computed their key](bug-key-from-query-fuses.md)
 - [A child passes to another row without a primary key after a retraction](bug-keyless-parent-is-replaced-after-retraction.md)
-- [`serve` loses commits after only `segments` was moved](bug-moved-segments-directory.md)
-- [Opposite resolutions discarded the writes of both sides](bug-opposite-resolutions.md)
-- [`ours` could not delete a row whose children a migration had rekeyed](bug-provisional-delete-leaves-rekeyed-children.md)
 - [A newer write passed to another row of a ranked copy](bug-ranked-copy-passes-to-other-row.md)
-- [A recovery merged a branch with a deleted one of the same name](bug-recovery-merges-deleted-branch.md)
 - [`ours` gave a child to the row that replaced its parent at a retired version](bug-retired-cascade-gives-child-to-new-parent.md)
 - [The upgrade from 0.1.0 waits for a voter that is down](bug-upgrade-from-first-release-needs-all-voters.md)
-- [A settlement or a migration blocked its clone while it waited for the remote (open for claims)](bug-waiting-for-remote-blocks-commits.md)
 
 ## Others
 
-- [Choices over key updates that the check of a resolution misses](bug-choices-over-key-updates.md)
 These are fixed, unless their file says otherwise.
 
+- [`migrate abort` delivered a row that no user had written](bug-abort-keeps-provisional-write.md)
 - [`migrate abort` lost a delete, and reordered an uncommitted write](bug-abort-loses-or-reorders-writes.md)
 - [`migrate abort` failed, or replayed half of a resolution, when older commits conflicted](bug-abort-of-conflicting-commits.md)
 - [A lost migration could not be aborted on an unpushed branch](bug-abort-of-lost-migration-on-unpushed-branch.md)
@@ -87,6 +55,7 @@ These are fixed, unless their file says otherwise.
 - [A branch never got a late commit of main after its version was retired](bug-branch-misses-retired-late-commit.md)
 - [A branch could have the name of another revision](bug-branch-name-shadows-revision.md)
 - [A branch computed an irreproducible migration](bug-branch-recomputes-irreproducible-migration.md)
+- [A branch accepted a revert that `main` could not merge](bug-branch-reverts-retired-commit.md)
 - [A branch that kept receiving pushes could not be deleted](bug-busy-branch-cannot-be-deleted.md)
 - [A cancellation did not end a wait for the lock](bug-cancelled-lock-wait.md)
 - [A cascade that won against a retired write outlived its delete](bug-cascade-outlives-delete-after-retirement.md)
@@ -100,15 +69,18 @@ These are fixed, unless their file says otherwise.
 - [A child passed to a different row under the key of its deleted parent](bug-child-passes-to-reinserted-parent.md)
 - [A child of a reinserted row passed to the row that a resolution restored](bug-child-passes-to-restored-row.md)
 - [A child that a later file rekeys made every late update of its parent conflict](bug-child-rekeyed-in-later-file.md)
+- [The children of two equal rows end up on one](bug-children-of-equal-rows.md)
 - [Children did not follow the retraction or restoration of their parent's insert](bug-children-of-undone-inserts.md)
 - [A choice deleted a child that `resolve --sql` had moved](bug-choice-deletes-moved-child.md)
 - [`ours` subtracted a deleted child twice from a migrated count](bug-choice-subtracts-deleted-orphan-twice.md)
 - [A choice undid an independent write to the same key](bug-choice-undoes-independent-write-to-key.md)
 - [A choice undid late updates that had not moved the row](bug-choice-undoes-updates-that-moved-no-row.md)
+- [Choices over key updates that the check of a resolution misses](bug-choices-over-key-updates.md)
 - [A library claim was acknowledged with an outdated read](bug-claim-after-function-accepts-stale-read.md)
 - [A claim that assigned a constant to a counter was not guarded](bug-claim-assigns-counter.md)
 - [A claim in doubt won without its writes to local tables](bug-claim-loses-local-writes.md)
 - [No sync settled the claim of a clone that was newer than its remote](bug-claim-of-newer-clone-stays-in-doubt.md)
+- [A claim with `OR IGNORE` or `OR REPLACE` was accepted on stale cells](bug-claim-skips-row-by-stale-cells.md)
 - [A claim whose token was refused stayed in doubt](bug-claim-with-invalid-token.md)
 - [A migration that dropped any row hid newer writes from a resolution](bug-cleanup-migration-hid-newer-writes.md)
 - [`cluster status` failed once the first admin token was revoked](bug-cluster-status-after-rotation.md)
@@ -123,16 +95,20 @@ These are fixed, unless their file says otherwise.
 - [A commit of f550863 that listed a dropped column could not be delivered](bug-commit-lists-dropped-column.md)
 - [A commit of many tables blocked every sync](bug-commit-of-many-tables-blocks-sync.md)
 - [`COMMIT` succeeded for a transaction that was gone](bug-commit-without-effect.md)
+- [Some commits in doubt counted as shared](bug-commits-in-doubt-count-as-shared.md)
 - [Commits and claims went to a remote that the user had not meant](bug-commits-reach-wrong-remote.md)
 - [A computed bound of `24:00:00` precedes its day](bug-computed-end-of-day.md)
 - [A child that a resolution did not have passed to the winning insert](bug-concurrent-child-of-replaced-insert.md)
 - [Two transactions stored one content under two ordinals](bug-concurrent-content-ordinals.md)
+- [A child stays deleted if its two parents return concurrently](bug-concurrent-return-of-parents.md)
 - [A push that failed with a conflict had published its migration](bug-conflicted-upgrade-push.md)
 - [A conflict across a migration retracted every increment of a counter](bug-constraint-across-migration-retracts-all-increments.md)
 - [A constraint conflict retracted every write to its cell](bug-constraint-retracts-whole-row.md)
 - [The switch to a type change held all pushes of its branch](bug-conversion-check-holds-pushes.md)
 - [A conversion's map of one column redirected or erased references](bug-conversion-map-redirects-children.md)
 - [A copy's collection removed its original's unpushed commits](bug-copied-link-to-moved-store.md)
+- [Uncommitted writes of a restored clone applied twice](bug-copied-uncommitted-writes-apply-twice.md)
+- [A copy without lineage passed to another row where no redirect showed it](bug-copy-passes-without-redirect.md)
 - [A copy of a clone raced with the automatic collection](bug-copy-races-with-automatic-gc.md)
 - [A copied clone with a read token could never discard its commit](bug-copy-with-read-token-cannot-reset.md)
 - [A CSV file with one named column kept its delimiters](bug-csv-header-with-one-name.md)
@@ -142,6 +118,7 @@ These are fixed, unless their file says otherwise.
 - [A delayed request acted after its command had ended](bug-delayed-changes.md)
 - [A row returned to its former key without its children](bug-delete-after-retracted-key-update.md)
 - [The winning delete of a split-off row retracted updates of other tables](bug-delete-of-split-row-retracts-other-updates.md)
+- [A delete removes one of the identical rows that have replaced its row](bug-delete-takes-late-identical-insert.md)
 - [A delete under a row's new key was lost when the key update was undone](bug-delete-under-undone-key.md)
 - [A deleted child was subtracted twice from a migrated count](bug-deleted-orphan-subtracted-twice.md)
 - [A deleted upstream branch gave an error without a hint](bug-deleted-upstream-has-no-hint.md)
@@ -152,20 +129,24 @@ These are fixed, unless their file says otherwise.
 - [A diff showed changes that no commit had made](bug-diff-recomputes-irreproducible-migration.md)
 - [A child that was deleted directly returned with its parent](bug-directly-deleted-child-returns.md)
 - [A discarded commit was accepted after its doubt was forgotten](bug-discarded-push-is-accepted.md)
+- [A download shortened the log of every clone of its store](bug-download-shortens-log.md)
 - [An earlier release replaced a newer backup](bug-earlier-release-replaces-backup.md)
 - [psql could not connect to a server with an Ed25519 certificate](bug-edwards-certificate.md)
 - [A bound of `24:00:00` preceded its day beside a parameter](bug-end-of-day-beside-parameter.md)
 - [`ours` never ends after a late cascade and a reinsert](bug-endless-automatic-resolution.md)
+- [After `theirs` on equal inserts, the winner's next update conflicts](bug-equal-insert-conflicts-with-winner.md)
 - [A cell conflict discarded the other cells of an equal insert](bug-equal-insert-loses-other-cells.md)
 - [Equal writes to a local table at two versions counted once](bug-equal-local-writes-fuse.md)
 - [`--ours` for a moved row discarded the other side's insert](bug-equal-moves-discard-insert.md)
 - [A row that both sides moved had its counter doubled](bug-equal-moves-double-counter.md)
+- [Two equal resolutions insert their row twice under `KEEP`](bug-equal-resolutions-insert-twice.md)
 - [`sql` reported another outcome than it had](bug-exit-status-of-sql.md)
 - [An expression took the name of its first call](bug-expression-named-after-first-call.md)
 - [A failed cursor reported the end of its rows](bug-failed-portal.md)
 - [A failed repair asked for a repair](bug-failed-repair-asks-for-repair.md)
 - [A sync that failed did not report the conflicts that it had resolved](bug-failed-sync-hides-resolution.md)
 - [A voter that could not write kept a rebooted voter out](bug-failing-disk-blocks-rebooted-voter.md)
+- [Open failures of the history simulation](bug-failures-of-generated-histories.md)
 - [A retirement overlooked a clone after a node was killed](bug-first-contact-is-lost.md)
 - [The first push conflicted with its author's own `DROP TABLE`](bug-first-push-conflicts-with-own-migration.md)
 - [Foreign key actions attached children to another parent](bug-foreign-key-actions-in-sql.md)
@@ -193,8 +174,10 @@ These are fixed, unless their file says otherwise.
 - [An underflow was stored as the smallest integer](bug-integer-underflow.md)
 - [Two transactions committed a mixture of their assignments](bug-interleaved-transactions.md)
 - [A child passed to an identical row after its parent had moved](bug-keep-child-after-push.md)
+- [An insert conflicts with a late insert and delete of an identical row](bug-keep-insert-conflicts-with-late-deleted-insert.md)
 - [An insert of `resolve --sql` fused with an identical row](bug-keep-insert-of-resolution-fuses.md)
 - [Two reinserts of an identical row became one across a migration](bug-keep-reinserts-fuse-across-migration.md)
+- [Two reinserts of an identical row become one if each has a child](bug-keep-reinserts-with-children-fuse.md)
 - [A key that passed to a row with equal cells often had no write](bug-key-passes-to-equal-row.md)
 - [A key update hid a change that reached its row from underneath](bug-key-update-hides-older-change.md)
 - [A key update in `resolve --sql` merged as plain writes](bug-key-update-in-sql-resolution.md)
@@ -210,6 +193,7 @@ These are fixed, unless their file says otherwise.
 - [A late commit gave a key to another row](bug-late-commit-redirects-key.md)
 - [A late commit renumbered a row that a migration inserts](bug-late-commit-renumbers-seeded-row.md)
 - [A recovery pushed late commits before their lost migration](bug-late-commits-precede-lost-migration.md)
+- [A late delete cannot win against a reinsert across a REKEY](bug-late-delete-cannot-win-against-reinsert.md)
 - [A late delete did not conflict with a newer insert across a REKEY](bug-late-delete-misses-insert-after-rekey.md)
 - [A late write to one of many identical rows stalled all databases](bug-late-write-to-identical-rows.md)
 - [The delete of a later row removed the row that returned to its key](bug-later-delete-removes-restored-row.md)
@@ -219,6 +203,7 @@ These are fixed, unless their file says otherwise.
 - [A quoted number or time was compared as text](bug-literal-compared-by-spelling.md)
 - [Local rows vanished with a switch or a deleted branch](bug-local-rows-lost-with-branches.md)
 - [A branch computed an irreproducible migration from a local source](bug-local-source-recomputes-irreproducible-migration.md)
+- [The switch to a migration that fills a local table held the pushes of its branch](bug-local-step-holds-pushes.md)
 - [A local table read as empty at a revision](bug-local-table-of-revision.md)
 - [A parent in the log was not accepted as a revision](bug-log-parent-is-no-revision.md)
 - [The messages around a single write kept or missed the lock](bug-lone-write-messages.md)
@@ -230,6 +215,7 @@ These are fixed, unless their file says otherwise.
 - [A cancel request between two statements was lost](bug-lost-cancel.md)
 - [`migrate abort` refused a migration that a restore had lost](bug-lost-migration-cannot-be-aborted.md)
 - [A node never recovered from one failed sync](bug-lost-puts-stop-node.md)
+- [A repeated sync did not list the rows that `COLLAPSE` dropped](bug-lost-reply-hides-collapsed-row.md)
 - [The loss of the segment with the last entry was not reported as damage](bug-lost-segment-with-last-entry.md)
 - [The manual omitted files that adding a node needs](bug-manual-omits-files-for-new-node.md)
 - [Failed syncs of 0.1.0 kept a clone from being converted](bug-marks-of-released-clone-block-conversion.md)
@@ -243,7 +229,9 @@ These are fixed, unless their file says otherwise.
 - [A migration's insert took an edited row for its duplicate](bug-migration-insert-meets-edited-row.md)
 - [A migration ran the Down section of a goose file](bug-migration-runs-down-section.md)
 - [A pull took the rows of another database with the same ID](bug-mirror-of-other-database.md)
+- [A late move conflicts with a copy that keeps its key](bug-move-conflicts-with-unmoved-copy.md)
 - [A moved row gained the counter of the insert that it defeated](bug-moved-row-gains-counter.md)
+- [`serve` loses commits after only `segments` was moved](bug-moved-segments-directory.md)
 - [`serve` confirmed commits that it wrote to a deleted store](bug-moved-store-loses-commits.md)
 - [A new clone lacked the rows of local statements](bug-new-clone-lacks-local-rows.md)
 - [A new clone skipped the local statements of migrations](bug-new-clone-skips-local-statements.md)
@@ -252,6 +240,8 @@ These are fixed, unless their file says otherwise.
 - [A branch kept its own result of a migration after merging main](bug-offline-branch-keeps-other-migration-result.md)
 - [Offline, `origin/main` lacked the clone's own acknowledged push](bug-offline-remote-revision-is-stale.md)
 - [A local table read as empty on a branch of an older version](bug-older-branch-lacks-local-rows.md)
+- [`ours` against an opposite resolution restores a parent without its child](bug-opposite-resolutions-of-cascade.md)
+- [Opposite resolutions discarded the writes of both sides](bug-opposite-resolutions.md)
 - [A commit did not tell which row a key update had moved](bug-origin-of-moved-row.md)
 - [`--on-conflict ours` stopped at the second update of a deleted and rekeyed row](bug-ours-delete-stops-after-rekey.md)
 - [`ours` deleted their new row after an uncommitted move from a converted key](bug-ours-deletes-insert-after-uncommitted-move-of-converted-key.md)
@@ -259,6 +249,9 @@ These are fixed, unless their file says otherwise.
 - [`ours` deletes another clone's row under a key that our row had left](bug-ours-deletes-insert-at-vacated-key.md)
 - [`ours` discarded some cells of a key update](bug-ours-drops-cells-of-key-update.md)
 - [`ours` discarded a new child that a foreign key action would have kept](bug-ours-drops-child-with-action.md)
+- [`ours` is refused although our row had returned to its converted key](bug-ours-is-refused-after-return-to-converted-key.md)
+- [`ours` is refused for a winning `ON UPDATE CASCADE`](bug-ours-refused-for-repeated-cascade.md)
+- [`ours` cannot delete a row whose grandchild a resolution has restored](bug-ours-refused-for-restored-grandchild.md)
 - [A cascade along two foreign keys into a primary key was refused](bug-overlapping-cascade-refused.md)
 - [A migration file of 1 GiB was read before it was refused](bug-oversized-migration-is-read.md)
 - [The shell committed half of a transaction](bug-parse-error-in-transaction.md)
@@ -272,6 +265,8 @@ These are fixed, unless their file says otherwise.
 - [`jsonb`, `LIKE` and some casts silently differed from PostgreSQL](bug-postgresql-syntax-differs.md)
 - [A clone or a backup took over another clone's private store](bug-private-store-is-taken-over.md)
 - [A promoted replica did not know that a voter had changed hosts](bug-promoted-replica-misses-incarnation.md)
+- [`ours` could not delete a row whose children a migration had rekeyed](bug-provisional-delete-leaves-rekeyed-children.md)
+- [Opposite resolutions in a clone and its copy lose both writes](bug-pull-of-copy-settles-inherited-commits.md)
 - [`push` reported success for a refused commit after a claim in doubt](bug-push-hides-refusal-after-claim.md)
 - [A stopped sync outlived the push of its commits](bug-push-keeps-stopped-merge.md)
 - [A push left a clone with only the local rows of a claim](bug-push-settles-part-of-claim.md)
@@ -294,7 +289,10 @@ These are fixed, unless their file says otherwise.
 - [A recovery in three parts gave wrong values](bug-recovery-in-three-parts.md)
 - [A key update that was recovered last left its former key](bug-recovery-keeps-former-key-below-migration.md)
 - [A recovery took a copied commit for evidence of the same branch](bug-recovery-merges-branch-of-deleted-source.md)
+- [A recovery merged a branch with a deleted one of the same name](bug-recovery-merges-deleted-branch.md)
+- [A recovery misidentified a branch](bug-recovery-misidentifies-branch.md)
 - [`cluster recover` on a diverged node took over a healthy cluster](bug-recovery-on-diverged-node.md)
+- [A recovery out of order undid a key change or a delete](bug-recovery-out-of-order.md)
 - [`ours` was refused for a lost child of a parent with a new key](bug-recovery-refuses-child-of-updated-key.md)
 - [A recent clone could not deliver commits that depend on lost rows](bug-recovery-refuses-ours.md)
 - [A recovery across a migration restored a deleted child](bug-recovery-restores-deleted-child.md)
@@ -355,6 +353,7 @@ These are fixed, unless their file says otherwise.
 - [A reused UNIQUE value redirected a concurrent child](bug-reused-unique-value-redirected-child.md)
 - [After `ours`, a child referred to the row that reused its UNIQUE value](bug-reused-value-after-ours.md)
 - [A revert restored a reference to another row, or left values that a key update had copied](bug-revert-after-key-update.md)
+- [The revert of an edit is lost after a concurrent separation](bug-revert-after-separation.md)
 - [A hint of `revert` fails on a branch that was never pushed](bug-revert-hint-on-unpushed-branch.md)
 - [A revert restored a parent without the children that a resolution had detached](bug-revert-lacks-child-of-resolution.md)
 - [`revert` decided by rows, and not by the status of writes](bug-revert-of-hidden-writes.md)
@@ -387,6 +386,7 @@ These are fixed, unless their file says otherwise.
 - [A copy of a node overwrote the node's witness](bug-shared-default-witness.md)
 - [`show` did not print the rows of a commit after a retirement](bug-show-after-retirement.md)
 - [`show origin/main` failed before a pull](bug-show-of-remote-branch.md)
+- [The ID from `show HEAD` named only its author's state](bug-shown-id-names-authors-state.md)
 - [A node that always answers after 400 ms is never reached](bug-slow-node-is-never-reached.md)
 - [`resolve --sql` assigned a wrong count after a migration that scales it](bug-sql-assignment-after-scaling.md)
 - [`resolve --sql` could not confirm a delete under an undone key](bug-sql-cannot-resolve-delete-of-undone-key.md)
@@ -394,6 +394,7 @@ These are fixed, unless their file says otherwise.
 - [`sql` failed if a migration ended at its start](bug-sql-command-races-migration.md)
 - [`resolve --sql` deleted the other row's child after updating its key](bug-sql-delete-of-duplicate-takes-rekeyed-child.md)
 - [`resolve --sql` could not resolve two updates of one key](bug-sql-delete-of-updated-key.md)
+- [A row that `resolve --sql` inserts against a delete lacks its children](bug-sql-insert-of-deleted-row-drops-children.md)
 - [A resolving update of both keys takes another row's child](bug-sql-rekey-of-duplicate-takes-child.md)
 - [A losing `REPLACE` of `resolve --sql` left its children deleted](bug-sql-replace-keeps-children-deleted.md)
 - [`resolve --sql` cascaded to the children of another row with the same value](bug-sql-resolution-cascades-to-duplicate.md)
@@ -412,6 +413,7 @@ These are fixed, unless their file says otherwise.
 - [A follower that could apply nothing was listed as serving](bug-stalled-node-reports-serving.md)
 - [Stashed changes conflicted although later edits had removed the cause](bug-stashed-changes-merge-alone.md)
 - [A migration kept a SQLite connection for each statement](bug-statement-count-exhausts-memory.md)
+- [A resolving statement restores a child under another parent](bug-statement-restores-child-under-other-parent.md)
 - [A stopped sync left a clone with only the local rows of a claim](bug-stopped-sync-applies-part-of-claim.md)
 - [A store deletes a user's files in `pins`](bug-store-deletes-files-in-pins.md)
 - [A store deleted a user's file in its directory](bug-store-deletes-unrelated-files.md)
@@ -429,13 +431,18 @@ These are fixed, unless their file says otherwise.
 - [Text was compared with a BLOB, or in a set operation, without conversion](bug-text-beside-typed-values.md)
 - [A lossless conversion of text lost digits](bug-text-conversion-loses-digits.md)
 - [`theirs` after `ours` duplicated a row whose key was updated](bug-theirs-after-ours-duplicates-row.md)
+- [`theirs` restores the deleted child of our retracted insert](bug-theirs-restores-deleted-child.md)
 - [Times and dates as JDBC binds them gave wrong rows](bug-time-parameters.md)
 - [A year before the common era was read as one of it](bug-timestamp-era.md)
+- [The handshakes of waiting clients kept a cluster down](bug-tls-handshakes-prolong-outage.md)
 - [A child of an open transaction changed its parent](bug-transaction-refers-to-reused-key.md)
 - [After two retirements, a late insert conflicted with every new child](bug-two-retirements-conflict-with-all-children.md)
+- [Two reverted deletes leave a child deleted after a retirement](bug-two-reverts-lose-child-after-retirement.md)
+- [Two rolled-back disks of five could lose a write](bug-two-rollbacks-of-five-voters.md)
 - [Two separations of identical inserts repeated an edited row](bug-two-separations-repeat-edited-row.md)
 - [The shell dropped lines that arrived together](bug-typed-ahead-lines.md)
 - [A mirror that was copied before the node's check of a migration blocked every sync](bug-unchecked-mirror-blocks-sync.md)
+- [`ours` deletes an insert after an uncommitted move between two key conversions](bug-uncommitted-move-between-conversions.md)
 - [The child of a concurrent transaction passed to a row that reused its parent's key](bug-uncommitted-reinsert.md)
 - [A late update was discarded as an obsolete conflict](bug-uncopied-update-in-obsolete-conflict.md)
 - [A completed resolution could not be pushed](bug-undeliverable-resolution.md)
@@ -447,6 +454,7 @@ These are fixed, unless their file says otherwise.
 - [A script that ended inside `BEGIN` was applied](bug-unfinished-script.md)
 - [The check of references to UNIQUE values stalled pushes and had false conflicts](bug-unique-reference-check.md)
 - [A commit did not tell which deletes a cascade had made](bug-unmarked-cascades.md)
+- [A leader that its followers could not connect to blocked bulk pushes](bug-unreachable-leader-blocks-bulk-push.md)
 - [An unreadable sector was not repaired](bug-unreadable-sector.md)
 - [One migration kept a node from serving any database](bug-unstored-switch.md)
 - [Untyped bytes and real numbers were read as other types](bug-untyped-bytes-and-reals.md)
@@ -454,9 +462,11 @@ These are fixed, unless their file says otherwise.
 - [An update of an undone reinsert changed the restored row across a REKEY](bug-update-of-undone-reinsert-across-rekey.md)
 - [An upgrade was published on a remote with another history](bug-upgrade-ignores-history.md)
 - [An upgraded node missed the reinsert of a parent](bug-upgraded-index-lacks-deletes.md)
+- [An upgraded node rebuilt its index at every start](bug-upgraded-node-rebuilds-index.md)
 - [An upload that only the leader had room for stopped all databases](bug-upload-larger-than-followers.md)
 - [A claim did not guard the keys that its upsert found absent](bug-upsert-absent-keys.md)
 - [A UTF-16 file was imported with NUL bytes](bug-utf16-without-byte-order-mark.md)
+- [A settlement or a migration blocked its clone while it waited for the remote](bug-waiting-for-remote-blocks-commits.md)
 - [A removed or diverged node answered waiting pulls](bug-waiting-pull-without-barrier.md)
 - [`--ours` for an insert overwrote the row that had moved to its key](bug-winning-insert-overwrites-moved-row.md)
 - [`ours` repeated a winning write where a retraction was needed](bug-winning-write-repeated.md)
@@ -466,4 +476,6 @@ These are fixed, unless their file says otherwise.
 - [A node did not recognize its own witness](bug-witness-depends-on-spelling.md)
 - [A voter stayed without a witness after a write error](bug-witness-is-not-restored.md)
 - [The witness on a former host hid a rollback](bug-witness-of-former-host.md)
+- [A write discards the resolutions of an unfinished merge](bug-write-discards-partial-resolution.md)
 - [An undone delete restored its row with the wrong cells and children](bug-writes-behind-undone-deletes.md)
+- [Updates of and references to two identical late inserts go to one row](bug-writes-to-identical-late-inserts-share-row.md)

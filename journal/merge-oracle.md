@@ -59,6 +59,9 @@ These are corrections of the rules, made in the oracle and in its checker.
 | Late commits change a converted reference and change it back, and a newer commit writes it | A converted reference is a computed cell, so only a changed value conflicts |
 | A user reverts an insert that a merge has renumbered | The revert discards the copy, as in 0.2.0. The model refused it |
 
+One more rule changed for the engine too: two concurrent reinserts of a row conflict even if they are equal, because merging them doubled a `SUM`.
+[The histories that still differ](bug-open-oracle-histories.md) have their own page.
+
 ## What failed
 
 - **Translating the engine's moves into the model's `renumber` writes.** The model keeps a moved insert in effect and hides it, whereas the engine retracts it. Inferring one from

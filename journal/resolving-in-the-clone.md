@@ -105,4 +105,4 @@ is accepted, other clones do not see the retracted writes. The cost is one more 
 ## Tests
 
 `write_listings.rs`, `sql_resolutions.rs`, `recovered_rows.rs` and `backlogs.rs` in `crates/client/tests/client`.
-[The replaced tests](replaced-tests/client.md) are listed with their rules.
+[The replaced tests](replaced-tests.md#the-client) are listed with their rules.

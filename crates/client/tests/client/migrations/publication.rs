@@ -114,7 +114,8 @@ fn our_side_of_a_branch_merge_retracts_the_child_of_an_undeliverable_parent() {
     clone.sync();
     assert_fails(clone.merge("topic", ConflictPolicy::Stop), ErrorCode::SchemaVersion);
     assert_fails(clone.merge("topic", ConflictPolicy::Stop), ErrorCode::Conflict);
-    clone.merge("topic", ConflictPolicy::Choose(Side::Ours)).unwrap();
+    assert_fails(clone.merge("topic", ConflictPolicy::Choose(Side::Ours)), ErrorCode::Conflict);
+    clone.resolve(Side::Ours, None, &[]).unwrap();
     clone.sync();
     assert_eq!(remote.create_clone("reader").query("SELECT * FROM comments"), "2|1");
 }

@@ -1,6 +1,7 @@
 # Replaced tests
 
 The merge rules changed the expected results of these tests. Each row gives the former assertion, the present one and the rule.
+[Their review](review-of-replaced-tests.md) names those that are weaker.
 
 ## Deletes, reinserts and repeated resolutions
 
@@ -232,7 +233,7 @@ win, repeats the write, and then reaches the original's final rows.
 | `undo::abort_keeps_a_delete_of_a_row_whose_older_conflict_was_resolved`, one case | The statement completed the merge | The delete then conflicts with their update, and `ours` gives the same rows | Rule 4 compares writes, not values |
 | `undo::abort_of_an_unrelated_migration_changes_no_row_after_a_resolution` | `ours` finished every merge that statements began | Where a delete makes the statements conflict with our own newer writes, the test follows the hint, aborts the merge and takes `theirs`. The assertions about the abort are unchanged | A write to a row with a key conflict chooses a side |
 
-## `ours`
+## The scripts of `ours`
 
 The scripts are in `crates/cli/tests/regressions`. Each keeps its history, and requires the exact list of discarded writes, so a write that is lost without being
 listed still fails it. It then repeats that write, and reaches the original's final rows. The model of the rules gave the same rows as the engine for the
@@ -274,4 +275,4 @@ histories of `ours_discards_write_after_set_null`, `ours_restores_row_without_re
 
 | Test | Before | Now | Rule |
 |---|---|---|---|
-| `retired_parent_blocks_branch_merge`, `our_side_of_a_branch_merge_retracts_the_child_of_an_undeliverable_parent` | `merge --on-conflict ours` finishes | It stops at the child, and `resolve --ours` gives the same rows. That is one more stop than in 0.2.0 | An unattended `ours` discards nothing that its first conflicts did not name |
+| `retired_parent_blocks_branch_merge`, `our_side_of_a_branch_merge_retracts_the_child_of_an_undeliverable_parent` | `merge --on-conflict ours` finishes | It stops at the child, and `resolve --ours` gives the same rows. That is one more stop than in 0.2.0 | An unattended `ours` stops at a foreign key conflict that its own choice reveals |

@@ -45,6 +45,10 @@ pub enum ErrorCode {
     Internal,
     /// The write may have taken effect, so a retry may apply it twice.
     InDoubt,
+    /// A lazy clone needs data and cannot reach the remote. A retry is safe.
+    NotCached,
+    /// The remote no longer has the state that a lazy clone reads. A pull replaces it.
+    RootExpired,
 }
 
 impl ErrorCode {
@@ -71,6 +75,8 @@ impl ErrorCode {
             Self::Io => "io",
             Self::Internal => "internal",
             Self::InDoubt => "in_doubt",
+            Self::NotCached => "not_cached",
+            Self::RootExpired => "root_expired",
         }
     }
 
@@ -80,7 +86,7 @@ impl ErrorCode {
             Self::Usage => 2,
             Self::Conflict => 3,
             Self::SchemaVersion => 4,
-            Self::Unavailable => 5,
+            Self::Unavailable | Self::NotCached => 5,
             Self::InDoubt => 6,
             _ => 1,
         }

@@ -211,8 +211,10 @@ fn get_sqlstate(error: &ClientError) -> &'static str {
         (ClientError::Sql(error), _) if let Some(code) = find_statement_sqlstate(error) => code,
         (_, ErrorCode::SchemaVersion) => SCHEMA_VERSION,
         (_, ErrorCode::Conflict) => MERGE_CONFLICT,
-        (_, ErrorCode::Unavailable) => UNAVAILABLE,
-        (_, ErrorCode::Usage | ErrorCode::HistoryMismatch) => OBJECT_NOT_IN_PREREQUISITE_STATE,
+        (_, ErrorCode::Unavailable | ErrorCode::NotCached) => UNAVAILABLE,
+        (_, ErrorCode::Usage | ErrorCode::HistoryMismatch | ErrorCode::RootExpired) => {
+            OBJECT_NOT_IN_PREREQUISITE_STATE
+        }
         (_, ErrorCode::Sql | ErrorCode::Nondeterministic) => SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION,
         (_, ErrorCode::Constraint) => INTEGRITY_CONSTRAINT_VIOLATION,
         (_, ErrorCode::Corrupt | ErrorCode::Missing) => DATA_CORRUPTED,

@@ -16,7 +16,7 @@ use crate::tree::{KeyRange, Tree};
 const CACHED_NODES_PER_SCAN: usize = 32;
 
 /// The order in which a cursor returns entries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Direction {
     /// Ascending keys.
     #[default]

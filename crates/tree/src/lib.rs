@@ -21,6 +21,7 @@ mod layered;
 mod node;
 mod node_store;
 mod parallel;
+mod paths;
 mod tree;
 mod validate;
 
@@ -35,4 +36,5 @@ pub use error::{Result, TreeError};
 pub use layered::{Change, DeltaScope, LayeredCursor, LayeredDiff, LayeredTree};
 pub use node::{MAX_KEY_LENGTH, MAX_VALUE_LENGTH, count_leaf_entries};
 pub use node_store::{NodeStore, VisitTrees, persist_trees};
+pub use paths::{PathCollector, PathQuery, PathTarget};
 pub use tree::{KeyRange, Tree};

@@ -11,6 +11,7 @@ mod partition;
 mod reader;
 mod records;
 mod recovery_grafts;
+mod remote;
 mod superseded_values;
 mod write_index;
 
@@ -22,6 +23,7 @@ pub use partition::IndexPartition;
 pub(crate) use reader::{TimelineReader, WriteFilter};
 pub(crate) use records::{list_commit_records, list_effect_records, list_entry_records};
 pub(crate) use recovery_grafts::{RecoveryGraft, get_loss_time};
+pub use remote::{TimelineQuery, TimelineRecords};
 pub use write_index::{StoredWriteIndex, WriteIndex};
 
 use crate::{Branch, Result};

@@ -5,6 +5,7 @@
 
 mod administration;
 mod chunks;
+mod lazy;
 mod router;
 mod sync;
 
@@ -72,6 +73,7 @@ pub struct RemoteClient {
     router: Mutex<Router>,
     idle_connections: Mutex<Vec<(String, BlockingConnection)>>,
     download_lease: Mutex<Option<LeaseId>>,
+    request_count: AtomicU64,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
 }
@@ -114,6 +116,7 @@ impl RemoteClient {
             retry_timeout: options.retry_timeout,
             idle_connections: Mutex::default(),
             download_lease: Mutex::default(),
+            request_count: AtomicU64::new(0),
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
         })
@@ -127,6 +130,11 @@ impl RemoteClient {
     /// Returns the address of the last known leader.
     pub fn get_leader_hint(&self) -> Option<String> {
         self.router.lock().get_leader()
+    }
+
+    /// Returns the number of attempts sent so far.
+    pub fn get_request_count(&self) -> u64 {
+        self.request_count.load(Ordering::Relaxed)
     }
 
     /// Returns the total length of the requests sent so far.
@@ -316,6 +324,7 @@ impl RemoteClient {
         };
         connection.set_silence_timeout(silence_timeout);
         let was_unanswered = std::mem::replace(is_unanswered, true);
+        self.request_count.fetch_add(1, Ordering::Relaxed);
         self.bytes_sent.fetch_add(request.len() as u64, Ordering::Relaxed);
         let response = connection.call(request, deadline).inspect_err(|error| {
             // A node refuses a connection as unauthorized only before it reads any request.

@@ -7,18 +7,21 @@
 mod administration;
 mod change;
 mod entries;
+mod lazy;
 mod sync;
 
 use anabranch_base::{ErrorCode, Record};
-use anabranch_history::Parent;
+use anabranch_history::{EntryReference, Parent, TimelineQuery};
 use anabranch_store::{ChunkHash, PackedChunks};
 use anabranch_table::{ChainHash, SchemaVersion};
+use anabranch_tree::PathQuery;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::administration::*;
 pub use self::change::{Change, ExpectedHistory, Fence};
 pub use self::entries::EntryBlock;
+pub use self::lazy::*;
 pub use self::sync::*;
 
 /// The largest request that a node reads, in bytes.
@@ -73,6 +76,14 @@ pub enum Request {
     Change(Fence, Change),
     /// Passes this encoded request to the leader, and responds with the leader's response.
     Relay(Bytes),
+    /// Replies with a [`Root`] of the branch, which must continue `history`.
+    GetRoot { path: BranchPath, history: ExpectedHistory, request: RootRequest },
+    /// Replies with [`PackedChunks`] for `queries`, whose subtrees belong to some of `roots`. The
+    /// first chunk is the subtree of the first query.
+    GetPaths { database: String, roots: Vec<RootId>, queries: Vec<PathQuery> },
+    /// Replies with the [`anabranch_history::TimelineRecords`] up to `entry`, for a non-empty prefix
+    /// of `queries`. Any branch of the database may have the entry.
+    ScanTimeline { path: BranchPath, entry: EntryReference, queries: Vec<TimelineQuery> },
 }
 
 impl Request {
@@ -99,6 +110,9 @@ impl Request {
             | Self::GetClusterStatus
             | Self::GetNodeStatus
             | Self::GetFence { .. }
+            | Self::GetRoot { .. }
+            | Self::GetPaths { .. }
+            | Self::ScanTimeline { .. }
             | Self::Relay(_) => Role::Read,
             Self::Sync(..)
             | Self::FindMissingChunks { .. }

@@ -10,7 +10,7 @@ use anabranch_migrate::MigrationFile;
 use anabranch_table::{ChainHash, SchemaVersion};
 use serde::{Deserialize, Serialize};
 
-use super::EntryBlock;
+use super::{EntryBlock, Root, RootRequest};
 
 /// The branch that every database has.
 pub const DEFAULT_BRANCH: &str = "main";
@@ -68,6 +68,8 @@ pub struct CloneIdentity {
     pub delivered_entry: Option<(String, EntryReference)>,
     /// The IDs that the clone had before `id`.
     pub ancestry: CloneAncestry,
+    /// Whether the remote keeps no record of the clone.
+    pub is_ephemeral: bool,
 }
 
 impl CloneIdentity {
@@ -118,6 +120,8 @@ pub struct SyncRequest {
     pub pull: Option<PullRequest>,
     /// The last [`SyncReply::receipt`] that the caller has, or nothing.
     pub receipt: Vec<u8>,
+    /// The root that a lazy clone pulls. It is sent whatever the status of the push.
+    pub root: Option<RootRequest>,
 }
 
 /// Asks for the entries after one entry.
@@ -162,6 +166,8 @@ pub struct SyncReply {
     pub pulled: Option<Pulled>,
     /// Proves what the remote had committed. It stops a sole voter that is rolled back later.
     pub receipt: Vec<u8>,
+    /// The answer to [`SyncRequest::root`], if the request had one.
+    pub root: Option<Box<Root>>,
 }
 
 /// What the remote did with a push.

@@ -232,6 +232,9 @@ impl ClientService {
                 self.cluster.get_leadership()?;
                 Ok(encode_reply(&create_fence(&state, deleted_branch.as_ref())))
             }
+            R::GetRoot { .. } | R::GetPaths { .. } | R::ScanTimeline { .. } => Err(
+                ServerError::refuse(ErrorCode::UnsupportedFormat, "the node serves no lazy clone"),
+            ),
             R::Change(fence, change) => self.handle_change(state, fence, change, reservation).await,
         }
     }

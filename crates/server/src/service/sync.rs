@@ -64,8 +64,16 @@ impl SyncHandler {
         request: SyncRequest,
         reservation: Reservation,
     ) -> Result<Bytes> {
-        let SyncRequest { database_id, required_entry, clone, commits, claim_guard, pull, receipt } =
-            request;
+        let SyncRequest {
+            database_id,
+            required_entry,
+            clone,
+            commits,
+            claim_guard,
+            pull,
+            receipt,
+            root: _,
+        } = request;
         self.cluster.get_node()?.check_receipt(&receipt)?;
         let mut scope = SyncScope { path, database_id, required_entry, pull, earlier_log: None };
         if commits.is_empty() {
@@ -240,6 +248,7 @@ impl SyncHandler {
                     .map(|pull| handler.pages.pull_entries(log, &pull))
                     .transpose()?,
                 receipt: handler.cluster.get_node()?.create_receipt().unwrap_or_default(),
+                root: None,
             }))
         };
         match is_cheap {

@@ -4,17 +4,18 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anabranch_base::{ErrorCode, Record, decode_prefix};
-use anabranch_history::EntryReference;
+use anabranch_history::{EntryReference, TimelineQuery};
 use anabranch_migrate::MigrationFile;
 use anabranch_protocol::{
     BranchPath, Change, CloneId, Credentials, DEFAULT_BRANCH, DatabaseId, Failure, Fence, Request,
-    Role, TokenHash,
+    Role, RootId, TokenHash,
 };
 use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
 use anabranch_store::{ChunkHash, PackedChunks};
 use anabranch_table::{ChainHash, SchemaVersion};
 use anabranch_transport::{BlockingConnection, ConnectOptions, TransportError};
+use anabranch_tree::{PathQuery, PathTarget};
 use strum::EnumCount;
 
 use crate::clone::TestClone;
@@ -45,6 +46,17 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
         R::GetNodeStatus,
         R::Relay(R::GetNodeStatus.to_record().into()),
         R::GetFence { deleted_branch: Some(path()) },
+        R::GetRoot { path: path(), history: Default::default(), request: Default::default() },
+        R::GetPaths {
+            database: database(),
+            roots: vec![RootId::new(DEFAULT_BRANCH, &clone.branch)],
+            queries: vec![PathQuery::new(ChunkHash([1; 32]), PathTarget::Rank(1))],
+        },
+        R::ScanTimeline {
+            path: path(),
+            entry: clone.branch.get_tip(),
+            queries: vec![TimelineQuery { subject: "G".into(), first_position: 0 }],
+        },
     ];
     let writes = [
         R::Sync(path(), Box::new(clone.create_request(&[commit]))),

@@ -93,8 +93,6 @@ impl TestClone {
         let (id, name, push_epoch) = (self.id, format!("{:.8}", self.id), self.push_epoch);
         let (after, max_version) = (self.branch.get_tip(), Some(version));
         SyncRequest {
-            required_entry: None,
-            receipt: Vec::new(),
             database_id: Some(self.database_id),
             clone: Some(CloneIdentity {
                 id,
@@ -105,8 +103,8 @@ impl TestClone {
                 ..Default::default()
             }),
             commits: commits.to_vec(),
-            claim_guard: None,
             pull: Some(PullRequest { after, max_version, ..PullRequest::default() }),
+            ..SyncRequest::default()
         }
     }
 

@@ -1,0 +1,58 @@
+//! The calls of lazy clones.
+
+use anabranch_base::ErrorCode;
+use anabranch_history::{EntryReference, TimelineQuery, TimelineRecords};
+use anabranch_store::{Chunk, PackedChunks};
+use anabranch_tree::PathQuery;
+
+use super::{RemoteClient, Result};
+use crate::{
+    ExpectedHistory, MAX_CHUNK_BATCH_LENGTH, MAX_QUERY_COUNT, MAX_ROOT_COUNT, RemoteError, Request,
+    Root, RootId, RootRequest,
+};
+
+impl RemoteClient {
+    /// Returns a root of `branch`, which must continue `history`. A sync with
+    /// [`crate::SyncRequest::root`] returns the same, together with the state of the branch.
+    pub fn get_root(
+        &self,
+        branch: &str,
+        history: ExpectedHistory,
+        request: RootRequest,
+    ) -> Result<Root> {
+        self.call_any_node(&Request::GetRoot { path: self.create_path(branch)?, history, request })
+    }
+
+    /// Returns the subtree chunk of the first query, and as many of the other chunks of `queries` as
+    /// fit in one reply. `roots` are those that the subtrees may belong to, the most likely first.
+    pub fn get_paths(&self, roots: &[RootId], queries: &[PathQuery]) -> Result<Vec<Chunk>> {
+        let Some(first) = queries.first() else { return Ok(Vec::new()) };
+        let packed: PackedChunks = self.call_any_node(&Request::GetPaths {
+            database: self.get_database()?,
+            roots: roots.iter().take(MAX_ROOT_COUNT).cloned().collect(),
+            queries: queries.iter().take(MAX_QUERY_COUNT).cloned().collect(),
+        })?;
+        let chunks = packed.unpack(MAX_CHUNK_BATCH_LENGTH)?;
+        if chunks.first().map(Chunk::hash) != Some(first.subtree) {
+            let message = format!("the remote's reply does not start with chunk {}", first.subtree);
+            return Err(RemoteError::new(ErrorCode::Corrupt, message));
+        }
+        Ok(chunks)
+    }
+
+    /// Returns the history records up to `entry` for a non-empty prefix of `queries`. `branch` is the
+    /// one of the database's branches that most likely has the entry.
+    pub fn scan_timeline(
+        &self,
+        branch: &str,
+        entry: EntryReference,
+        queries: &[TimelineQuery],
+    ) -> Result<Vec<TimelineRecords>> {
+        let queries = queries.iter().take(MAX_QUERY_COUNT).cloned().collect();
+        self.call_any_node(&Request::ScanTimeline {
+            path: self.create_path(branch)?,
+            entry,
+            queries,
+        })
+    }
+}

@@ -1,8 +1,9 @@
 //! Runs histories of commits, reverts, resolutions and migrations through the engine and through an
 //! oracle of the merge rules, and checks the oracle by following each row with a hidden token.
 //!
-//! `ANABRANCH_ORACLE_SEEDS=FIRST..END` selects the seeds, and `ANABRANCH_ORACLE_ACTION_COUNT` the length
-//! of a history. The first history with each kind of failure is shortened and printed.
+//! `ANABRANCH_ORACLE_SEEDS` selects the seeds, as in `7,100..200`. `ANABRANCH_ORACLE_ACTION_COUNT` sets the
+//! length of a history, and `ANABRANCH_ORACLE_THREAD_COUNT` the parallelism. The first failing histories are
+//! minimized and printed.
 
 mod agreement;
 mod checker;
@@ -17,8 +18,10 @@ mod statements;
 mod translation;
 mod world;
 
+use std::fmt::Debug;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::str::FromStr;
 use std::sync::Mutex;
 
 use itertools::Itertools;
@@ -47,6 +50,7 @@ const EXPECTED_FAILURES: &[(Mix, u64, &str)] = &[
 ];
 
 const ACTION_COUNT: u64 = 50;
+const MAX_PRINTED_FAILURE_COUNT: usize = 100;
 
 /// Returns the world after `steps` of the history `seed`, and the message of its failure.
 fn run_steps(seed: u64, mix: &Mix, steps: &[u64]) -> (World, Option<String>) {
@@ -70,58 +74,72 @@ fn get_failure_kind(message: &str) -> String {
 
 /// Returns the commands and the failure of a history, without the steps that the failure does not need.
 fn describe_failure(seed: u64, mix: &Mix, mut steps: Vec<u64>, kind: &str) -> String {
-    for step in steps.repeat(2).into_iter().rev() {
-        let shorter = steps.iter().copied().filter(|other| *other != step).collect_vec();
-        if shorter.len() < steps.len()
-            && run_steps(seed, mix, &shorter).1.is_some_and(|it| get_failure_kind(&it) == kind)
-        {
-            steps = shorter;
+    let has_failure = |steps: &[u64]| {
+        run_steps(seed, mix, steps).1.is_some_and(|it| get_failure_kind(&it) == kind)
+    };
+    // Some steps can be removed only together, such as a commit and its revert.
+    for length in [8, 4, 1, 2, 1, 1] {
+        for end in (length..=steps.len()).rev() {
+            let Some(remaining) = steps.get(end..) else { continue };
+            let shorter = [&steps[..end - length], remaining].concat();
+            if has_failure(&shorter) {
+                steps = shorter;
+            }
         }
     }
     let (world, message) = run_steps(seed, mix, &steps);
-    format!("{}\n{}", world.trace.join("\n"), message.unwrap_or_default())
+    let trace = world.trace.join("\n");
+    format!("=== seed {seed}, steps {steps:?}: {kind}\n{trace}\n{}", message.unwrap_or_default())
+}
+
+fn read_variable<T: FromStr<Err: Debug>>(name: &str) -> Option<T> {
+    std::env::var(name).ok().map(|text| text.parse().expect(name))
+}
+
+/// Parses seeds and ranges of seeds that commas separate.
+fn parse_seeds(text: String) -> Vec<u64> {
+    let parse_range = |text: &str| match text.split_once("..") {
+        Some((first, end)) => first.parse().unwrap()..=end.parse::<u64>().unwrap() - 1,
+        None => text.parse().unwrap()..=text.parse().unwrap(),
+    };
+    text.split(',').flat_map(parse_range).collect()
 }
 
 /// Runs the histories `seeds` of `mix`, and prints how often each event has occurred.
 fn run_histories(mix: Mix, seeds: Range<u64>) {
-    let seeds = match std::env::var("ANABRANCH_ORACLE_SEEDS") {
-        Ok(text) => {
-            let (first, end) = text.split_once("..").expect("the seeds have the form FIRST..END");
-            (first.parse().unwrap()..end.parse().unwrap()).collect_vec()
-        }
-        Err(_) => seeds
-            .filter(|&seed| !EXPECTED_FAILURES.iter().any(|it| it.0 == mix && it.1 == seed))
-            .collect(),
-    };
-    let action_count = std::env::var("ANABRANCH_ORACLE_ACTION_COUNT")
-        .map_or(ACTION_COUNT, |it| it.parse().unwrap());
+    let is_passing = |seed: &u64| !EXPECTED_FAILURES.iter().any(|it| it.0 == mix && it.1 == *seed);
+    let seeds = read_variable("ANABRANCH_ORACLE_SEEDS")
+        .map_or_else(|| seeds.filter(is_passing).collect(), parse_seeds);
+    let action_count = read_variable("ANABRANCH_ORACLE_ACTION_COUNT").unwrap_or(ACTION_COUNT);
     let (steps, results) =
         ((0..action_count).collect_vec(), Mutex::new((Statistics::new(), Vec::new())));
     let (seed_count, seeds) = (seeds.len(), Mutex::new(seeds.into_iter()));
     let run_seeds = || {
         while let Some(seed) = { seeds.lock().unwrap().next() } {
             let (world, message) = run_steps(seed, &mix, &steps);
-            let (statistics, failures) = &mut *results.lock().unwrap();
-            world
-                .statistics
-                .into_iter()
-                .for_each(|(event, count)| *statistics.entry(event).or_default() += count);
-            failures.extend(message.map(|message| (get_failure_kind(&message), seed)));
+            let kind = message.as_deref().map(get_failure_kind);
+            let failure_count = {
+                let (statistics, failures) = &mut *results.lock().unwrap();
+                for (event, count) in world.statistics {
+                    *statistics.entry(event).or_default() += count;
+                }
+                failures.extend(kind.clone().map(|kind| (kind, seed)));
+                failures.len()
+            };
+            if let Some(kind) = kind.filter(|_| failure_count <= MAX_PRINTED_FAILURE_COUNT) {
+                println!("\n{}", describe_failure(seed, &mix, steps.clone(), &kind));
+            }
         }
     };
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4);
+    let thread_count = read_variable("ANABRANCH_ORACLE_THREAD_COUNT")
+        .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4));
     std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(run_seeds)));
 
     let (statistics, failures) = results.into_inner().unwrap();
-    println!("{statistics:#?}");
+    println!("\n=== statistics\n{statistics:#?}");
     let failure_count = failures.len();
     for (kind, seeds) in failures.into_iter().sorted().into_group_map().into_iter().sorted() {
-        println!(
-            "\n=== {} histories, such as {:?}: {kind}",
-            seeds.len(),
-            &seeds[..seeds.len().min(12)]
-        );
-        println!("{}", describe_failure(seeds[0], &mix, steps.clone(), &kind));
+        println!("{kind}: seeds {}", seeds.iter().join(","));
     }
     assert_eq!(failure_count, 0, "{failure_count} of {seed_count} histories fail");
 }

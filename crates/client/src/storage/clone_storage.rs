@@ -184,6 +184,8 @@ impl CloneStorage {
             disjoint_branches: None,
             push_count: 0,
             deleted_parents: Default::default(),
+            mode: Default::default(),
+            request_in_doubt: None,
         };
         initialize(&mut state);
         let file_system = Arc::clone(&options.file_system);

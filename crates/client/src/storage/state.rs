@@ -12,13 +12,19 @@ use anabranch_table::{ChainHash, RootHash, SchemaVersion};
 use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
-use super::version_1::{CloneStateVersion1, RemoteConfigVersion1};
+use super::version_1::{CloneStateVersion1, CloneStateVersion2, CloneStateVersion3};
 use super::{Location, PushProgress, Upstream};
 use crate::remote::DEFAULT_REMOTE;
 
-/// Everything that identifies the clone and names its current state. `R` and `D` differ in older formats.
+/// Everything that identifies the clone and names its current state. The type parameters differ in
+/// older formats.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CloneState<R = RemoteConfig, D = RecentDeletes> {
+pub(crate) struct CloneState<
+    R = RemoteConfig,
+    D = RecentDeletes,
+    M = CloneMode,
+    Q = Option<ChunkHash>,
+> {
     pub id: CloneId,
     pub name: String,
     pub ancestry: CloneAncestry,
@@ -48,6 +54,18 @@ pub(crate) struct CloneState<R = RemoteConfig, D = RecentDeletes> {
     pub push_count: u64,
     /// The deletes of referenced rows by all transactions, for those that are still open.
     pub deleted_parents: D,
+    pub mode: M,
+    /// The object of a request to the leader whose outcome is unknown.
+    pub request_in_doubt: Q,
+}
+
+/// What kind of clone this is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CloneMode {
+    /// Whether the clone's store lacks the remote's chunks, which are fetched on demand.
+    pub is_lazy: bool,
+    /// Whether the remote keeps no record of the clone.
+    pub is_ephemeral: bool,
 }
 
 impl CloneState {
@@ -73,6 +91,7 @@ impl CloneState {
         roots.extend(
             self.working_set.iter().chain(&self.claim_in_doubt).chain(&self.pushed_commits),
         );
+        roots.extend(self.request_in_doubt);
         if let Some((object, pins)) = &self.stopped_merge {
             roots.extend([object].into_iter().chain(pins));
         }
@@ -96,10 +115,10 @@ impl Record for CloneState {
     const FORMAT_VERSION: u8 = 4;
 
     fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
-        let old: CloneState<RemoteConfigVersion1, ()> = match version {
-            1 => decode::<CloneStateVersion1>(Self::NAME, body)?.into(),
-            2 => decode(Self::NAME, body)?,
-            3 => return decode(Self::NAME, body),
+        let old: CloneStateVersion3 = match version {
+            1 => CloneStateVersion2::from(decode::<CloneStateVersion1>(Self::NAME, body)?).into(),
+            2 => decode::<CloneStateVersion2>(Self::NAME, body)?.into(),
+            3 => decode(Self::NAME, body)?,
             _ => return Err(DecodeError::from_unsupported_version::<Self>(version)),
         };
         Ok(old.into())

@@ -1,13 +1,17 @@
-//! The clone state in format version 1, which release 0.1.0 wrote. Version 2 has the same remotes.
+//! The clone state in format version 1, which release 0.1.0 wrote, and in versions 2 and 3.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH, DatabaseId};
+use anabranch_sql::RecentDeletes;
 use anabranch_store::ChunkHash;
 use serde::Deserialize;
 
 use super::{BranchState, CloneState, Location, MigrationMarker, RemoteConfig};
+
+pub(super) type CloneStateVersion2 = CloneState<RemoteConfigVersion1, (), (), ()>;
+pub(super) type CloneStateVersion3 = CloneState<RemoteConfig, RecentDeletes, (), ()>;
 
 #[derive(Deserialize)]
 pub(super) struct CloneStateVersion1 {
@@ -33,8 +37,34 @@ pub(super) struct RemoteConfigVersion1 {
     push_epoch: u64,
 }
 
-impl From<CloneState<RemoteConfigVersion1, ()>> for CloneState {
-    fn from(old: CloneState<RemoteConfigVersion1, ()>) -> Self {
+impl From<CloneStateVersion3> for CloneState {
+    fn from(old: CloneStateVersion3) -> Self {
+        Self {
+            id: old.id,
+            name: old.name,
+            ancestry: old.ancestry,
+            location: old.location,
+            store_directory: old.store_directory,
+            remotes: old.remotes,
+            branch_name: old.branch_name,
+            branch: old.branch,
+            saved_branches: old.saved_branches,
+            working_set: old.working_set,
+            stopped_merge: old.stopped_merge,
+            claim_in_doubt: old.claim_in_doubt,
+            migration: old.migration,
+            pushed_commits: old.pushed_commits,
+            disjoint_branches: old.disjoint_branches,
+            push_count: old.push_count,
+            deleted_parents: old.deleted_parents,
+            mode: Default::default(),
+            request_in_doubt: None,
+        }
+    }
+}
+
+impl From<CloneStateVersion2> for CloneStateVersion3 {
+    fn from(old: CloneStateVersion2) -> Self {
         let upstream = old.branch.upstream.as_ref().filter(|_| old.branch_name == DEFAULT_BRANCH);
         let used_remote = upstream.map(|upstream| &upstream.remote);
         let convert_remote = |(name, old): (String, RemoteConfigVersion1)| {
@@ -70,11 +100,13 @@ impl From<CloneState<RemoteConfigVersion1, ()>> for CloneState {
             disjoint_branches: old.disjoint_branches,
             push_count: old.push_count,
             deleted_parents: Default::default(),
+            mode: (),
+            request_in_doubt: (),
         }
     }
 }
 
-impl From<CloneStateVersion1> for CloneState<RemoteConfigVersion1, ()> {
+impl From<CloneStateVersion1> for CloneStateVersion2 {
     fn from(old: CloneStateVersion1) -> Self {
         Self {
             id: old.id,
@@ -95,6 +127,8 @@ impl From<CloneStateVersion1> for CloneState<RemoteConfigVersion1, ()> {
             // That release did not count its pushes.
             push_count: 1,
             deleted_parents: (),
+            mode: (),
+            request_in_doubt: (),
         }
     }
 }

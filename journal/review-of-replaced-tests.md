@@ -14,10 +14,12 @@ two tests of an undeliverable parent.
 | The command model | Its ledger has four new excuses: repeated updates, a late delete against a newer reinsert, a cancelled reinsert whose delete lost, and a delete under another key. An abandoned branch merge counts as a success |
 | Command seed 24, `an_undone_move_does_not_depend_on_an_unrelated_migration` | Both passed on 0.2.0 and are now expected failures |
 | `history/simulation` | It accepts extra conflicts on amended, changed and reused keys. Its 17 pinned seeds draw other histories now |
-| About 25 tests in `resolutions`, `resolution_actions`, `resolution_scope`, `side_effects` and `restored_children` | They assert that a write is gone, but not that it was listed |
 | Ten tests in `resolution_children`, `replaced_parents` and `late_redirects` | They assert the listing, but no longer run an unattended choice |
 | `undo::abort_of_an_unrelated_migration_changes_no_row`, `remote/recover_refuses_published_conversion` and the controls of two migration scripts | They accept more than one path |
 | Five scripts of two parents, `abort_keeps_provisional_parent_with_zero_counter` | The state of their bug no longer arises |
+
+About 25 further tests asserted that a write is gone, but not that it was listed. The scenario command `repeat` now requires that an earlier choice has listed
+every row and cell that the repeated statements change, and 47 tests use it. It found no unlisted write.
 
 ## Tests that now require the outcome of their former bug
 

@@ -48,7 +48,7 @@ fn losing_reinsert_leaves_the_other_without_the_deleted_counter() {
         a stop => existence: t 1
         a finish theirs => t 1
         remote SELECT * FROM t => 1|new|2|2
-        a push UPDATE t SET total = total + 1
+        a repeat UPDATE t SET total = total + 1
         remote SELECT * FROM t => 1|new|2|3",
     );
 }
@@ -108,7 +108,7 @@ fn concurrent_child_conflicts_with_the_reinserted_parent() {
         b sync
         a stop => foreign_key: children 7, t 1
         a finish theirs => children 7
-        a push INSERT INTO children VALUES (7, 1)
+        a repeat INSERT INTO children VALUES (7, 1)
         remote SELECT * FROM t, children => 1|open|-1|2|7|1
         b sync
         b revert insertion => conflict
@@ -227,7 +227,7 @@ fn reinsert_wins_against_a_child_that_restored_the_row() {
         a choose ours
         b finish ours => children 8
         remote SELECT *, (SELECT count(*) FROM children) FROM t => 1|open|0|0|0
-        b push INSERT INTO children VALUES (8, 1)
+        b repeat INSERT INTO children VALUES (8, 1)
         remote SELECT * FROM t, children => 1|open|0|0|8|1",
     );
 }
@@ -263,7 +263,7 @@ fn resolving_a_disputed_update_keeps_the_other_increments() {
         c sync => conflict
         c choose ours
         @!1,2,3 remote SELECT total, peak FROM t => 14|0
-        @!1,2,3 c push UPDATE t SET peak = 4
+        @!1,2,3 c repeat UPDATE t SET peak = 4
         remote SELECT total, peak FROM t => 14|4",
     );
 }

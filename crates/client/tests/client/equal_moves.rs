@@ -52,7 +52,7 @@ fn ours_lists_a_later_increment_of_the_archived_row() {
         b migrate
         b sync => conflict
         b finish ours => archive a-1, archive a-1 views, issues a-1
-        b push UPDATE archive SET views = views + 1
+        b repeat UPDATE archive SET views = views + 1
         remote SELECT * FROM archive => a-1|closed|11"
     );
     let rows = "INSERT INTO issues VALUES ('a-1', 'open', 10)";
@@ -74,7 +74,7 @@ fn row_that_both_sides_archive_keeps_its_earlier_children() {
         b migrate
         b sync => conflict
         b finish ours => archive a-1, archived_notes n-1, archived_notes n-2, issues a-1, notes n-1
-        b push INSERT INTO archived_notes VALUES ('n-2', 'a-1')
+        b repeat INSERT INTO archived_notes VALUES ('n-2', 'a-1')
         remote SELECT * FROM archive => a-1|closed|10
         remote SELECT * FROM archived_notes => n-1|a-1, n-2|a-1"
     );

@@ -506,7 +506,7 @@ fn new_row_under_the_key_of_a_moved_one_outlives_the_key_update() {
         // A choice discards all that the losing side's commits wrote to a key.
         let choice = match separator.contains("commit") {
             true => format!(
-                "b finish theirs => notes of build, notes of build step, steps 1, steps 7\nb push {}",
+                "b finish theirs => notes of build, notes of build step, steps 1, steps 7\nb repeat {}",
                 statements[2]
             ),
             false => "b choose theirs".to_owned(),

@@ -92,7 +92,7 @@ fn row_that_left_a_conflicting_key_is_listed_with_its_rejected_insert() {
         b commit INSERT INTO users (id, name) VALUES (3, 'dan'); INSERT INTO roles VALUES (3, 'new')
         b commit UPDATE users SET id = 4 WHERE id = 3
         b finish theirs => roles 3 new, roles 4 new, users 3, users 4
-        b push INSERT INTO users (id, name) VALUES (4, 'dan'); INSERT INTO roles VALUES (4, 'new')
+        b repeat INSERT INTO users (id, name) VALUES (4, 'dan'); INSERT INTO roles VALUES (4, 'new')
         remote SELECT id, name FROM users WHERE id > 2 ORDER BY id => 3|cat, 4|dan
         remote SELECT user_id FROM roles WHERE role = 'new' => 4";
     run_scenario_with_migrations(SCHEMA, ROWS, script);

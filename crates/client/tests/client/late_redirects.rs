@@ -140,7 +140,7 @@ fn late_commit_that_redirects_a_reference_wins_only_by_discarding_it() {
         b stop => foreign_key: grants 1, users"
     );
     for choice in [
-        "b pull theirs\nb push UPDATE users SET login = 'sito' WHERE name = 'Ito'".to_owned(),
+        "b pull theirs\nb repeat UPDATE users SET login = 'sito' WHERE name = 'Ito'".to_owned(),
         format!("b finish ours => grants 1\nremote {SELECT_ADMINS} => 0|NULL\nb push {GRANT_ROLE}"),
     ] {
         run_scenario(

@@ -150,7 +150,7 @@ fn rekeyed_children_follow_a_delete_that_wins_against_a_late_set_null() {
         FROM issues LEFT JOIN comments ON issue = issues.id ORDER BY body";
     for migration in [UNRELATED, "a publish ALTER TABLE comments REKEY id FROM (body)"] {
         // The losing SET NULL is discarded with the delete that caused it, which `a` then repeats.
-        let repetition = format!("remote {select} => 1|2|1|other\na push DELETE FROM users");
+        let repetition = format!("remote {select} => 1|2|1|other\na repeat DELETE FROM users");
         for (side, repetition, expected) in [
             ("ours", &repetition[..], "0|2|NULL|other"),
             ("theirs", "a sync", "0|1|NULL|first, 0|2|NULL|other, 0|1|NULL|second"),

@@ -85,7 +85,7 @@ fn undone_delete_discards_the_edited_row_that_took_its_content_key() {
         b resolve ours
         b sync
         {select} => a|old|4
-        b push UPDATE issues SET name = 'b'; INSERT INTO issues (name, title, views) VALUES ('a', 'new', 0)
+        b repeat UPDATE issues SET name = 'b'; INSERT INTO issues (name, title, views) VALUES ('a', 'new', 0)
         {select} => a|new|0, b|old|4"
     );
     run_scenario(schema, insert, &script);

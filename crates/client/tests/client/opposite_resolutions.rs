@@ -322,7 +322,7 @@ fn references_that_lost_to_a_delete_can_be_repeated_once_it_is_undone() {
              b commit {later}
              b choose ours
              {select} => 1|{body}|1, 2|b|2
-             b push INSERT INTO comments VALUES (3, 'b', 1); UPDATE comments SET issue = 1, body = 'b'
+             b repeat INSERT INTO comments VALUES (3, 'b', 1); UPDATE comments SET issue = 1, body = 'b'
              {select} => 1|b|1, 2|b|1, 3|b|1"
         );
         run_scenario_with_migrations(&schema.replace("CASCADE", action), rows, &script);
@@ -340,7 +340,7 @@ fn updates_that_lost_to_a_delete_stay_discarded_at_any_version() {
          b commit {UPDATE_OWNER}
          b choose ours
          remote SELECT title, owner, budget FROM issues WHERE id = 1 => one|b|100
-         b push {UPDATE_TITLE}; {DECREMENT}
+         b repeat {UPDATE_TITLE}; {DECREMENT}
          remote SELECT title, owner, budget FROM issues WHERE id = 1 => b|b|60"
     );
     run_scenario_with_migrations(SCHEMA, ROWS, &script);

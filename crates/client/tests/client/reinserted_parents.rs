@@ -178,7 +178,7 @@ fn late_child_conflicts_with_a_reinsert_after_a_migration() {
              b stop => foreign_key: grants 1, users 1
              b pull theirs
              b SELECT count(*) FROM grants => 0
-             b push {grant}
+             b repeat {grant}
              remote SELECT id, holder FROM grants => 1|1",
             grant = GRANTS[0]
         );

@@ -450,7 +450,7 @@ fn insert_of_a_key_loses_with_its_child_although_one_row_has_moved() {
              {first} sync
              {second} finish ours => {discarded}
              {PARENTS} => {standing}
-             {second} push {repetition}
+             {second} repeat {repetition}
              {PARENTS} ORDER BY c.id => loser, winner"
         );
         run_scenario_with_migrations(SCHEMA, ROWS, &script);
@@ -522,7 +522,7 @@ fn child_conflicts_with_the_key_update_of_a_parent_that_both_sides_inserted() {
              a commit UPDATE issues SET id = 8 WHERE id = 7
              a finish ours => comments 1, issues 7
              a SELECT count(*) FROM comments => 0
-             a push INSERT INTO comments VALUES (1, 8, NULL)
+             a repeat INSERT INTO comments VALUES (1, 8, NULL)
              {PARENTS} => winner"
         );
         run_scenario(&SCHEMA.replace("issues,", "issues ON UPDATE CASCADE,"), ROWS, &script);

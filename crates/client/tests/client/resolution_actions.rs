@@ -123,7 +123,7 @@ fn ours_discards_their_new_child_instead_of_running_the_action_of_our_write() {
              b commit {write}
              b choose ours
              remote SELECT count(*) FROM issues => 0
-             b push INSERT INTO issues VALUES (1, nullif('{expected}', 'NULL'))
+             b repeat INSERT INTO issues VALUES (1, nullif('{expected}', 'NULL'))
              remote SELECT owner FROM issues => {expected}"
         );
         run_scenario_with_migrations(&schema, rows, &script);
@@ -227,7 +227,7 @@ fn losing_delete_is_discarded_with_the_key_update_of_the_child_that_it_changed()
              {choice}
              {ISSUES} => a-1|old|10|ada
              a sync
-             a push UPDATE issues SET id = 'b-1', title = 'new'
+             a repeat UPDATE issues SET id = 'b-1', title = 'new'
              {ISSUES} => b-1|new|10|ada
              remote SELECT issue FROM comments => b-1"
         );
@@ -301,7 +301,7 @@ fn ours_stops_before_a_cascaded_child_restores_its_other_parent() {
          a revert delete
          a sync
          {CHILDREN} => NULL|NULL
-         a push INSERT INTO comments VALUES (1, 1, 'ada'); INSERT INTO votes VALUES (1, 1)
+         a repeat INSERT INTO comments VALUES (1, 1, 'ada'); INSERT INTO votes VALUES (1, 1)
          {CHILDREN} => 1|1"
     );
     run_scenario(SCHEMA, ROWS, &script.replace("a revert", "all migrate\na revert"));
@@ -338,7 +338,7 @@ fn revert_of_a_delete_restores_its_references_but_not_the_child_that_lost_to_it(
          b revert delete
          b sync
          remote SELECT author FROM comments => ada, bob
-         b push INSERT INTO comments VALUES (3, 1, 'ada')
+         b repeat INSERT INTO comments VALUES (3, 1, 'ada')
          remote SELECT author FROM comments => ada, bob, ada";
     let schema = SCHEMA.replace("users ON DELETE CASCADE", "users ON DELETE SET NULL");
     run_scenario(&schema, ROWS, &script.replace("FROM comments", "FROM comments ORDER BY id"));
@@ -356,7 +356,7 @@ fn child_of_a_losing_insert_does_not_follow_the_key_update_of_another_row() {
     b choose theirs
              remote SELECT c.id, title FROM comments c JOIN issues i ON issue = i.id ORDER BY 1 => 1|first, 2|first, 3|theirs
              remote SELECT id, title FROM issues WHERE id > 1 => 2|second, 3|theirs
-             b push INSERT INTO issues VALUES (4, 'ours')
+             b repeat INSERT INTO issues VALUES (4, 'ours')
              remote SELECT id, title FROM issues WHERE id > 1 => 2|second, 3|theirs, 4|ours
              remote SELECT id FROM votes => 1, 2"
         );

@@ -51,7 +51,7 @@ fn restored_row_restores_the_other_parent_of_its_children_only_if_that_was_delet
     let select = "remote SELECT id, (SELECT count(*) FROM links) FROM issues ORDER BY id";
     let discarded = "comments 1, comments 2, comments 3, issues 1";
     let both = format!(
-        "{discarded}, issues 2, issues 2 epic, links 1 2\n{select} => 1|1, 2|1\nb push {}",
+        "{discarded}, issues 2, issues 2 epic, links 1 2\n{select} => 1|1, 2|1\nb repeat {}",
         DELETES[1]
     );
     for (deletes, outcome) in [(DELETES, &*both), ([DELETES[1], DELETES[0]], discarded)] {
@@ -109,7 +109,7 @@ fn restored_child_that_has_moved_returns_with_the_parent_whose_delete_removed_it
         format!(
             "{}
              remote SELECT * FROM issues ORDER BY id => 1|bob, 2|ada
-             b push {DELETE_OWNER}",
+             b repeat {DELETE_OWNER}",
             format_choice(&[DELETE_OWNER], REASSIGN, side)
         )
     };
@@ -122,7 +122,7 @@ fn rejected_reassignment_restores_the_former_parent() {
         format!(
             "{}
              remote SELECT * FROM issues ORDER BY id => 1|ada, 2|ada
-             b push {DELETE_OWNER}",
+             b repeat {DELETE_OWNER}",
             format_choice_with_orphan(
                 &[REASSIGN, DELETE_OWNER],
                 "DELETE FROM users WHERE id = 'bob'",
@@ -216,7 +216,7 @@ fn restored_insert_returns_without_the_children_that_were_retracted_with_it() {
          a merge winner theirs
          a sync
          remote SELECT title, (SELECT count(*) FROM comments WHERE id > 3) FROM issues WHERE id > 2 => winner|0
-         a push INSERT INTO comments VALUES (7, 7, NULL), (8, 1, 7)
+         a repeat INSERT INTO comments VALUES (7, 7, NULL), (8, 1, 7)
          remote SELECT id FROM comments WHERE id > 3 ORDER BY id => 7, 8"
     );
     run_scenario(SCHEMA, ROWS, &script);
@@ -256,7 +256,7 @@ fn restored_child_restores_a_second_parent_whose_delete_sets_null() {
     for winner in ["UPDATE issues SET title = 'kept'", "UPDATE comments SET body = 'kept'"] {
         for side in ["ours", "theirs"] {
             let script = format!(
-                "{}\n{select} => 1|ada|1\nb push DELETE FROM agents\n{select} => 1|NULL|0",
+                "{}\n{select} => 1|ada|1\nb repeat DELETE FROM agents\n{select} => 1|NULL|0",
                 format_choice_with_orphan(
                     &["DELETE FROM issues", "DELETE FROM agents"],
                     winner,

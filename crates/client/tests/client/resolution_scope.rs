@@ -107,7 +107,7 @@ fn assignment_after_set_null_is_discarded_with_the_rejected_delete_of_its_versio
         let script = format!(
             "{choice}
              {query} => ada|2, bob|2
-             b push {}
+             b repeat {}
              {query} => bob|2, bob|2",
             loser[1]
         );
@@ -281,7 +281,7 @@ fn only_the_cell_that_makes_a_migration_drop_its_row_loses() {
                  b pull theirs
                  b sync
                  remote SELECT DISTINCT title, notes = id, total FROM issues => new|1|5, NULL|1|5
-                 b push UPDATE issues SET title = 'new'
+                 b repeat UPDATE issues SET title = 'new'
                  remote SELECT DISTINCT title, notes = id, total FROM issues => new|1|5"
             );
             run_scenario(SCHEMA, ROWS, &script);

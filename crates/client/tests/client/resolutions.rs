@@ -50,7 +50,7 @@ fn rejected_delete_is_undone_with_its_foreign_key_actions() {
              b commit {ours}
              b choose {side}
              remote SELECT * FROM links => 1|3|5, 2|5|1, 3|1|4, 4|5|4
-             b push DELETE FROM t WHERE id = 4
+             b repeat DELETE FROM t WHERE id = 4
              remote SELECT id FROM t => 1, 2, 3, 5
              remote SELECT * FROM links => 1|3|5, 2|5|1, 3|1|NULL, 4|5|NULL"
         );
@@ -143,7 +143,7 @@ fn restored_parent_returns_without_the_update_that_has_lost_to_its_delete() {
         b commit INSERT INTO children VALUES (2, 1)
         b choose ours
         remote SELECT owner, (SELECT count(*) FROM children) FROM t => NULL|2
-        b push UPDATE t SET owner = 'b'
+        b repeat UPDATE t SET owner = 'b'
         remote SELECT owner, (SELECT count(*) FROM children) FROM t => b|2";
     run_scenario_with_migrations(CASCADING_SCHEMA, CASCADING_ROWS, script);
 }
@@ -619,7 +619,7 @@ fn restoring_a_move_does_not_restore_the_increments_that_depended_on_it() {
              remote SELECT title, body, total FROM issues => old|topic|1
              b choose ours
              remote SELECT title, body, priority, total FROM issues => moved|text|9|1
-             b push UPDATE issues SET total = total + 110
+             b repeat UPDATE issues SET total = total + 110
              remote SELECT title, body, priority, total FROM issues => moved|text|9|111"
         );
         run_scenario(ISSUES, ISSUE, &script);
@@ -651,7 +651,7 @@ fn retracting_a_move_does_not_restore_the_writes_that_it_defeated_in_the_same_me
              c resolve theirs comments
              c sync
              remote SELECT title, body, total FROM issues => old|{expected_body}|1
-             c push UPDATE issues SET title = 'new', total = total + 10
+             c repeat UPDATE issues SET title = 'new', total = total + 10
              remote SELECT title, body, total FROM issues => new|{expected_body}|11"
         );
         run_scenario(ISSUES, ISSUE, &script);
@@ -818,7 +818,7 @@ fn undoing_a_move_does_not_restore_the_update_that_had_lost_to_it() {
         c choose ours
         a choose ours
         remote SELECT title, body, total FROM issues => old|text|5
-        a push UPDATE issues SET body = 'b'
+        a repeat UPDATE issues SET body = 'b'
         remote SELECT title, body, total FROM issues => old|b|5";
     run_scenario(ISSUES, ISSUE, script);
 }
@@ -839,7 +839,7 @@ fn update_under_the_key_of_a_discarded_move_cannot_win() {
              c resolve ours issues => conflict
              c choose theirs
              remote SELECT title, total FROM issues => old|2
-             c push UPDATE issues SET title = 'new'
+             c repeat UPDATE issues SET title = 'new'
              remote SELECT title, total FROM issues => new|2"
         );
         run_scenario(ISSUES, ISSUE, &script);

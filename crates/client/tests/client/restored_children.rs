@@ -16,7 +16,7 @@ fn writes_that_have_lost_to_a_delete_do_not_return_with_their_row() {
          a choose ours
          b choose ours
          remote SELECT title, owner, (SELECT count(*) FROM comments) FROM issues => new|NULL|1
-         b push UPDATE issues SET owner = 'ada'; INSERT INTO comments (id, issue) VALUES (2, 'a')
+         b repeat UPDATE issues SET owner = 'ada'; INSERT INTO comments (id, issue) VALUES (2, 'a')
          remote SELECT title, owner, (SELECT count(*) FROM comments) FROM issues => new|ada|2";
     run_scenario_with_migrations(SCHEMA, ROWS, script);
 }
@@ -35,7 +35,7 @@ fn child_that_lost_to_a_late_delete_does_not_return_with_its_migrated_parent() {
              a commit INSERT INTO comments (id, issue) SELECT 3, id FROM issues
              a choose ours
              remote SELECT id FROM comments ORDER BY id => 1, 3
-             a push INSERT INTO comments (id, issue) SELECT 2, id FROM issues
+             a repeat INSERT INTO comments (id, issue) SELECT 2, id FROM issues
              remote SELECT id FROM comments ORDER BY id => 1, 2, 3"
         );
         run_scenario(SCHEMA, ROWS, &script);
@@ -85,7 +85,7 @@ fn direct_delete_that_a_losing_cascade_had_hidden_needs_its_own_choice() {
          c resolve theirs => conflict
          c resolve ours
          c SELECT body FROM comments => edited
-         c push DELETE FROM comments
+         c repeat DELETE FROM comments
          remote SELECT title, (SELECT count(*) FROM comments) FROM issues => new|0";
     run_scenario(SCHEMA, ROWS, script);
 }

@@ -240,7 +240,7 @@ fn cascade_that_is_repeated_after_a_retired_write_ends_with_its_delete() {
         format!("a branch delete\na choose ours\na revert delete\na push {update}"),
         format!(
             "a branch delete\na choose ours\na revert delete\na revert HEAD
-             a SELECT count(*) FROM comments => 0\na revert HEAD\na push {update}"
+             a SELECT count(*) FROM comments => 0\na revert HEAD\na repeat {update}"
         ),
     ] {
         let script = format!(
@@ -271,7 +271,7 @@ fn directly_deleted_child_does_not_return_unattended_with_a_parent_whose_cascade
     for choices in [
         format!(
             "b commit {update}\nb pull ours => conflict\nb stop => existence: issues 1
-             b resolve ours\nb push DELETE FROM comments"
+             b resolve ours\nb repeat DELETE FROM comments"
         ),
         format!(
             "a sync\na revert delete => conflict\na commit INSERT INTO issues VALUES (1, NULL)
@@ -292,7 +292,7 @@ fn directly_deleted_child_does_not_return_unattended_with_a_parent_whose_cascade
             a commit DELETE FROM issues
             a branch delete
             a sync
-            c push DELETE FROM comments
+            c repeat DELETE FROM comments
             {choices}
             remote SELECT title, (SELECT count(*) FROM comments) FROM issues => kept|0"
         );

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use anabranch_client::{
-    ConflictPolicy, ErrorCode, MigrationSource, ResetMode, Result, SchemaVersion, Side,
+    ConflictPolicy, ErrorCode, ListedWrite, MigrationSource, ResetMode, Result, RowDifference,
+    SchemaVersion, Side, Value,
 };
 use itertools::Itertools;
 
@@ -18,6 +19,8 @@ pub struct Scenario {
     migrations: Vec<String>,
     /// Whether a side is chosen in a merge of `origin/main`, and not in a sync.
     resolves_in_merge: bool,
+    /// The writes that the commands so far have listed as discarded.
+    discarded: Vec<ListedWrite>,
 }
 
 /// Runs `script` with each way to choose a side.
@@ -57,7 +60,7 @@ pub fn run_scenario_by_migration_index(schema: &str, rows_sql: &str, script: &st
 
 /// Syncs `clone`, which must stop, and makes `side` win every round of conflicts. Returns the keys and cells
 /// whose writes are listed as discarded, without generated keys.
-fn finish_sync(clone: &TestClone, side: &str) -> Result<String> {
+fn finish_sync(clone: &TestClone, side: &str, discarded: &mut Vec<ListedWrite>) -> Result<String> {
     let ConflictPolicy::Choose(side) = parse_policy(side) else { panic!("unknown side {side:?}") };
     assert_eq!(clone.try_sync().unwrap_err().get_code(), ErrorCode::Conflict);
     let mut report = clone.resolve(side, None, &[])?;
@@ -65,12 +68,32 @@ fn finish_sync(clone: &TestClone, side: &str) -> Result<String> {
         report = clone.resolve(side, None, &[])?;
     }
     clone.try_sync()?;
+    discarded.extend(report.writes.discarded.clone());
     let names = report.writes.discarded.into_iter().map(|write| {
-        let key = write.key.iter().filter(|it| !matches!(it.1, anabranch_client::Value::Uuid(_)));
+        let key = write.key.iter().filter(|it| !matches!(it.1, Value::Uuid(_)));
         let key = key.map(|(_, value)| value.to_sql_literal().replace('\'', ""));
         [write.table.clone()].into_iter().chain(key).chain(write.column.clone()).join(" ")
     });
     Ok(names.sorted().dedup().join(", "))
+}
+
+/// Returns whether `discarded` names the row of `difference`, and each cell if that is an update.
+fn is_listed(discarded: &[ListedWrite], difference: &RowDifference) -> bool {
+    // A write is listed under the key that it had before a later `REKEY`.
+    let is_rekeyed = |write: &ListedWrite| {
+        write.schema_version < difference.schema_version
+            && difference.key.iter().any(|(_, value)| matches!(value, Value::Uuid(_)))
+    };
+    let writes = discarded
+        .iter()
+        .filter(|it| it.table == difference.table && (it.key == difference.key || is_rekeyed(it)))
+        .collect_vec();
+    match (&difference.before, &difference.after) {
+        (Some(_), Some(cells)) => cells.iter().all(|(name, _)| {
+            writes.iter().any(|it| it.column.as_ref().is_none_or(|column| column == name))
+        }),
+        _ => writes.iter().any(|it| it.column.is_none()),
+    }
 }
 
 /// Returns `script` with all clones migrating after its first `line_count` lines.
@@ -91,7 +114,8 @@ fn run_lines(schema: &str, rows_sql: &str, lines: &[&str]) {
         let remote = Remote::start(&[schema], rows_sql);
         let clones = ["a", "b", "c"].map(|name| (name, remote.create_clone(name))).into();
         let migrations = vec![schema.to_owned()];
-        let mut scenario = Scenario { remote, clones, migrations, resolves_in_merge };
+        let mut scenario =
+            Scenario { remote, clones, migrations, resolves_in_merge, discarded: Vec::new() };
         for (index, line) in lines.iter().enumerate() {
             let (command, expected) = line.split_once(" => ").unwrap_or((line, ""));
             let actual =
@@ -145,6 +169,7 @@ impl Scenario {
             std::fs::remove_dir_all(fresh.get_directory()).unwrap();
             return Ok(rows);
         };
+        let discarded = &mut self.discarded;
         match command {
             "SELECT" => return Ok(clone.query(rest)),
             "edit" => clone.run_sql(argument),
@@ -152,6 +177,17 @@ impl Scenario {
             "commit" => _ = clone.commit_sql(argument),
             "push" if argument.is_empty() => _ = clone.push(Default::default())?,
             "push" => _ = (clone.commit_sql(argument), clone.try_sync()?),
+            // Like `push`, for statements whose every write an earlier choice must have listed.
+            "repeat" => {
+                clone.run_sql(argument);
+                let differences: Vec<_> = clone.read_diff(None, None, None)?.try_collect()?;
+                assert!(!differences.is_empty(), "{argument} changes no row");
+                for difference in differences {
+                    assert!(is_listed(discarded, &difference), "{difference:?} in {discarded:?}");
+                }
+                clone.commit(argument)?;
+                clone.try_sync()?;
+            }
             "sync" => _ = clone.try_sync()?,
             "stop" => {
                 let policy = parse_policy(argument);
@@ -163,30 +199,37 @@ impl Scenario {
                 };
                 return Ok(self.remote.run_until_conflict(clone, merge));
             }
-            "pull" => _ = clone.pull(None, parse_policy(argument))?,
+            "pull" => discarded.extend(clone.pull(None, parse_policy(argument))?.writes.discarded),
             "choose" if self.resolves_in_merge => {
-                clone.merge("origin/main", parse_policy(argument))?;
+                discarded
+                    .extend(clone.merge("origin/main", parse_policy(argument))?.writes.discarded);
                 clone.try_sync()?;
             }
-            "choose" => _ = clone.repository.sync(None, parse_policy(argument))?,
+            "choose" => discarded
+                .extend(clone.repository.sync(None, parse_policy(argument))?.writes.discarded),
             "resolve" if let ConflictPolicy::Choose(side) = parse_policy(argument) => {
-                clone.resolve(side, None, &[])?;
+                discarded.extend(clone.resolve(side, None, &[])?.writes.discarded);
             }
             "resolve" => match argument.split_once(' ').map(|it| (parse_policy(it.0), it.1)) {
                 // With a table, it resolves one round of conflicts.
                 Some((ConflictPolicy::Choose(side), table)) => {
                     let mut words = table.split(' ');
                     let table = words.next();
-                    clone.resolve(side, table, &Vec::from_iter(words.map(str::to_owned)))?;
+                    let key = Vec::from_iter(words.map(str::to_owned));
+                    discarded.extend(clone.resolve(side, table, &key)?.writes.discarded);
                 }
-                _ => assert_eq!(clone.resolve_with_sql(argument)?.remaining_count, 0),
+                _ => {
+                    let report = clone.resolve_with_sql(argument)?;
+                    assert_eq!(report.remaining_count, 0);
+                    discarded.extend(report.writes.discarded);
+                }
             },
             // Unlike `resolve`, the statements need not resolve every conflict.
             "attempt" => _ = clone.resolve_with_sql(argument)?,
             "conflicts" => {
                 return Ok(clone.list_conflicts()?.iter().map(|it| it.kind.as_str()).join(", "));
             }
-            "finish" => return finish_sync(clone, argument),
+            "finish" => return finish_sync(clone, argument, discarded),
             "retire" => {
                 let version = SchemaVersion(argument.parse().unwrap());
                 let client = self.remote.cluster.create_client("tracker");
@@ -212,7 +255,7 @@ impl Scenario {
             }
             "merge" => {
                 let (revision, side) = argument.split_once(' ').unwrap_or((argument, ""));
-                clone.merge(revision, parse_policy(side))?;
+                discarded.extend(clone.merge(revision, parse_policy(side))?.writes.discarded);
             }
             _ => panic!("unknown command {command:?}"),
         }

@@ -67,7 +67,7 @@ fn restored_swap_does_not_give_a_child_to_another_row() {
          a pull ours
          a sync
          {AUTHORS} => 1|ada
-         a push INSERT INTO posts VALUES (2, 'second', 2)
+         a repeat INSERT INTO posts VALUES (2, 'second', 2)
          {AUTHORS} => 1|ada, 2|ada
          remote SELECT id, name FROM users => 2|ada, 3|cy, 6|bob"
     );
@@ -84,7 +84,7 @@ fn losing_insert_is_discarded_with_the_key_update_that_freed_its_key() {
         let script = format!(
             "{choice}
              remote SELECT * FROM users => 1|ada|NULL, 2|bob|x, 3|cy|NULL
-             b push {}
+             b repeat {}
              {expected}",
             losing[0]
         );
@@ -109,7 +109,7 @@ fn undone_swap_discards_the_later_delete_of_a_child_that_it_had_updated() {
             let (choice, repeated) =
                 (format_choice(&[&[swap], later].concat(), winning, side), later.join("; "));
             let script =
-                format!("{choice}\n{AUTHORS} => 1|ada\nb push {repeated}\n{AUTHORS}{expected}");
+                format!("{choice}\n{AUTHORS} => 1|ada\nb repeat {repeated}\n{AUTHORS}{expected}");
             run_scenario_with_migrations(SCHEMA, ROWS, &script);
         }
     }
@@ -148,7 +148,7 @@ fn choice_does_not_silently_subtract_a_deleted_child_again() {
          b migrate
          b stop ours => existence: posts 2";
     for ending in [
-        "b pull theirs\nb push DELETE FROM users WHERE id = 3",
+        "b pull theirs\nb repeat DELETE FROM users WHERE id = 3",
         "b resolve ours\nb SELECT total FROM totals => 0\nb push UPDATE totals SET total = total + 1",
     ] {
         let query = "remote SELECT total, (SELECT count(*) FROM users) FROM totals => 1|2";

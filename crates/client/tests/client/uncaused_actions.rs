@@ -30,7 +30,7 @@ fn child_that_a_resolution_has_deleted_does_not_return_with_its_other_parent() {
          c commit UPDATE users SET name = 'Eve' WHERE id = 1
          c choose ours
          {VOTED_AUTHORS}
-         c push INSERT INTO comments VALUES (1, 1, 1); INSERT INTO votes VALUES (1, 1)
+         c repeat INSERT INTO comments VALUES (1, 1, 1); INSERT INTO votes VALUES (1, 1)
          {VOTED_AUTHORS} => Eve"
     );
     run_scenario_with_migrations(SCHEMA, ROWS, &script);
@@ -77,7 +77,7 @@ fn revert_does_not_reveal_the_null_of_a_losing_delete() {
          a SELECT owner FROM tasks => 1
          a revert assignment
          a SELECT owner FROM tasks => 1
-         a push UPDATE tasks SET owner = 2
+         a repeat UPDATE tasks SET owner = 2
          remote SELECT owner FROM tasks => 2";
     run_scenario(SCHEMA, ROWS, script);
 }
@@ -139,7 +139,7 @@ fn cascade_that_a_resolution_restored_ends_when_the_other_parent_returns() {
          a branch delete
          a stop ours => existence: users 1
          a choose theirs
-         a push DELETE FROM issues
+         a repeat DELETE FROM issues
          a revert HEAD
          a sync
          {VOTED_AUTHORS} => Eve"

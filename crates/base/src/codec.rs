@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::ErrorCode;
+use crate::extension::skip_extensions;
 use crate::metered::Meter;
 
 /// Bytes that are not a valid encoding of the expected record.
@@ -31,6 +32,14 @@ pub enum DecodeError {
         /// What the decoder found.
         reason: String,
     },
+    /// A message has a variant or a required field that a later release has added.
+    #[error("the {record} has {part}, which release {} does not know", env!("CARGO_PKG_VERSION"))]
+    UnknownPart {
+        /// The name of the message type.
+        record: &'static str,
+        /// What the decoder found.
+        part: String,
+    },
     /// The decoded value needs more memory than the reader allows.
     #[error("the decoded {record} exceeds the limit of {max_size} bytes of memory")]
     TooLarge {
@@ -50,7 +59,9 @@ impl DecodeError {
     /// Returns the class of this error.
     pub fn get_code(&self) -> ErrorCode {
         match self {
-            Self::UnsupportedVersion { .. } => ErrorCode::UnsupportedFormat,
+            Self::UnsupportedVersion { .. } | Self::UnknownPart { .. } => {
+                ErrorCode::UnsupportedFormat
+            }
             Self::TooLarge { .. } => ErrorCode::Limit,
             Self::Malformed { .. } => ErrorCode::Corrupt,
         }
@@ -63,6 +74,8 @@ pub trait Record: Serialize + DeserializeOwned {
     const NAME: &'static str;
     /// The format version that this release writes.
     const FORMAT_VERSION: u8;
+    /// Whether the record is a message, which is decoded as by [`decode_message`].
+    const IS_MESSAGE: bool = false;
 
     /// Returns the versioned encoding.
     fn to_record(&self) -> Vec<u8> {
@@ -74,6 +87,7 @@ pub trait Record: Serialize + DeserializeOwned {
         let (version, body) = split_version::<Self>(bytes)?;
         match version.cmp(&Self::FORMAT_VERSION) {
             Ordering::Less => Self::decode_older_version(version, body),
+            Ordering::Equal if Self::IS_MESSAGE => decode_message(Self::NAME, body),
             Ordering::Equal => decode(Self::NAME, body),
             Ordering::Greater => Err(DecodeError::from_unsupported_version::<Self>(version)),
         }
@@ -86,14 +100,7 @@ pub trait Record: Serialize + DeserializeOwned {
         if version != Self::FORMAT_VERSION {
             return Err(DecodeError::from_unsupported_version::<Self>(version));
         }
-        let meter = Meter { size: 0.into(), max_size };
-        let mut deserializer = postcard::Deserializer::from_bytes(body);
-        let value = Self::deserialize(meter.wrap(&mut deserializer));
-        if meter.is_exceeded() {
-            return Err(DecodeError::TooLarge { record: Self::NAME, max_size });
-        }
-        let decoded = value.and_then(|value| Ok((value, deserializer.finalize()?)));
-        Ok((require_end(Self::NAME, decoded)?, meter.size.get()))
+        decode_within(Self::NAME, body, max_size, Self::IS_MESSAGE)
     }
 
     /// Decodes the bytes that an earlier release wrote after the version byte. A stored record
@@ -121,6 +128,38 @@ pub fn append_encoded<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
 /// Decodes the result of [`encode`]. `record` names the type in errors.
 pub fn decode<T: DeserializeOwned>(record: &'static str, bytes: &[u8]) -> Result<T, DecodeError> {
     require_end(record, postcard::take_from_bytes(bytes))
+}
+
+/// Like [`decode`] for a message that a later release may have sent. Its further optional fields are
+/// skipped, and an unknown variant or required field fails with [`DecodeError::UnknownPart`].
+pub fn decode_message<T: DeserializeOwned>(
+    record: &'static str,
+    bytes: &[u8],
+) -> Result<T, DecodeError> {
+    decode(record, bytes).or_else(|_| Ok(decode_within(record, bytes, usize::MAX, true)?.0))
+}
+
+/// Returns a value of at most `max_size` bytes of memory, and its size.
+fn decode_within<T: DeserializeOwned>(
+    record: &'static str,
+    bytes: &[u8],
+    max_size: usize,
+    is_message: bool,
+) -> Result<(T, usize), DecodeError> {
+    let meter = Meter { size: 0.into(), max_size, has_unknown_variant: false.into() };
+    let mut deserializer = postcard::Deserializer::from_bytes(bytes);
+    let value = T::deserialize(meter.wrap(&mut deserializer));
+    if meter.is_exceeded() {
+        return Err(DecodeError::TooLarge { record, max_size });
+    }
+    if is_message && meter.has_unknown_variant.get() {
+        return Err(DecodeError::UnknownPart { record, part: "a variant".into() });
+    }
+    let mut decoded = value.and_then(|value| Ok((value, deserializer.finalize()?)));
+    if is_message && let Ok((_, remainder)) = &mut decoded {
+        skip_extensions(record, std::mem::take(remainder))?;
+    }
+    Ok((require_end(record, decoded)?, meter.size.get()))
 }
 
 /// Returns the value of `decoded`, if no bytes remain after it.
@@ -200,6 +239,26 @@ mod tests {
         assert_eq!(Nested::from_record_within(&bytes, size).unwrap(), (value, size));
         let error = Nested::from_record_within(&bytes, size - 1).unwrap_err();
         assert_eq!(error.get_code(), ErrorCode::Limit);
+    }
+
+    #[test]
+    fn message_skips_optional_fields_and_refuses_unknown_parts() {
+        let decode = |bytes: &[u8]| {
+            decode_message::<Vec<Result<u8, u8>>>("sample", bytes).map_err(|it| it.get_code())
+        };
+        assert_eq!(decode(&[1, 0, 7]), Ok(vec![Ok(7)]));
+        assert_eq!(decode(&[1, 0, 7, 2, 1, 9, 0x80, 1, 0]), Ok(vec![Ok(7)]));
+        assert_eq!(decode(&[1, 0, 7, 2, 1, 9, 3, 0]), Err(ErrorCode::UnsupportedFormat));
+        assert_eq!(decode(&[1, 2, 7]), Err(ErrorCode::UnsupportedFormat));
+        assert_eq!(decode(&[1, 0, 7, 2, 5, 9]), Err(ErrorCode::Corrupt));
+        assert_eq!(decode(&[1]), Err(ErrorCode::Corrupt));
+    }
+
+    #[test]
+    fn unknown_error_code_does_not_hide_its_message() {
+        let decode = |index: u32| decode::<(ErrorCode, String)>("error", &encode(&(index, "a")));
+        assert_eq!(decode(3).unwrap(), (ErrorCode::Unavailable, "a".into()));
+        assert_eq!(decode(300).unwrap(), (ErrorCode::UnsupportedFormat, "a".into()));
     }
 
     #[test]

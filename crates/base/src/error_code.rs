@@ -1,9 +1,11 @@
 //! The stable classification of every error that reaches a user.
 
-use serde::{Deserialize, Serialize};
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The class of an error. The variant order is part of the protocol: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum ErrorCode {
     /// The command or call is malformed, or not valid in the clone's current state.
     Usage,
@@ -98,6 +100,24 @@ impl ErrorCode {
             std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Self::DiskFull,
             _ => Self::Io,
         }
+    }
+}
+
+impl Serialize for ErrorCode {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ErrorCode {
+    /// A code of a later release reads as `UnsupportedFormat`, so that its message reaches the user.
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let index =
+            IntoDeserializer::<D::Error>::into_deserializer(u32::deserialize(deserializer)?);
+        Ok(Self::deserialize(index).unwrap_or(Self::UnsupportedFormat))
     }
 }
 

@@ -13,6 +13,8 @@ use serde::de::{DeserializeSeed, EnumAccess, Error, MapAccess, SeqAccess, Varian
 pub(crate) struct Meter {
     pub size: Cell<usize>,
     pub max_size: usize,
+    /// Whether decoding has failed at the index of an enum variant.
+    pub has_unknown_variant: Cell<bool>,
 }
 
 impl Meter {
@@ -189,6 +191,17 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Metered<'_, A> {
     }
 }
 
+/// Receives the index of a variant, and records if the enum has no such variant.
+struct VariantSeed<'a, S>(S, &'a Meter);
+
+impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for VariantSeed<'_, S> {
+    type Value = S::Value;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<S::Value, D::Error> {
+        self.0.deserialize(deserializer).inspect_err(|_| self.1.has_unknown_variant.set(true))
+    }
+}
+
 impl<'a, 'de, A: EnumAccess<'de>> EnumAccess<'de> for Metered<'a, A> {
     type Error = A::Error;
     type Variant = Metered<'a, A::Variant>;
@@ -197,7 +210,7 @@ impl<'a, 'de, A: EnumAccess<'de>> EnumAccess<'de> for Metered<'a, A> {
         self,
         seed: S,
     ) -> Result<(S::Value, Self::Variant), A::Error> {
-        let (tag, variant) = self.inner.variant_seed(seed)?;
+        let (tag, variant) = self.inner.variant_seed(VariantSeed(seed, self.meter))?;
         Ok((tag, self.meter.wrap(variant)))
     }
 }

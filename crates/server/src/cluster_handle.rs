@@ -163,7 +163,7 @@ impl ClusterHandle {
             roots.checkpoints.push(Manifest::from_record(manifest)?.root);
         }
         for payload in &retained.payloads {
-            roots.dependencies.extend(Proposal::from_record(payload)?.list_dependencies());
+            roots.dependencies.extend(Proposal::decode(payload)?.list_dependencies());
         }
         Ok(roots)
     }

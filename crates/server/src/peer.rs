@@ -54,6 +54,7 @@ pub(crate) enum PeerRequest {
 impl Record for PeerRequest {
     const NAME: &'static str = "peer request";
     const FORMAT_VERSION: u8 = 1;
+    const IS_MESSAGE: bool = true;
 }
 
 /// Sends a `request` that the peer answers from memory.

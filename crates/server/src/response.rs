@@ -1,6 +1,6 @@
 //! The encoding of responses, to clients and to other nodes alike.
 
-use anabranch_base::{decode, encode};
+use anabranch_base::{decode_message, encode};
 use anabranch_protocol::Failure;
 use bytes::Bytes;
 use serde::Serialize;
@@ -22,5 +22,5 @@ pub(crate) fn encode_failure(failure: &Failure) -> Bytes {
 }
 
 pub(crate) fn decode_response<T: DeserializeOwned>(response: &[u8]) -> Result<T> {
-    Ok(decode::<Result<T, Failure>>("peer response", response)??)
+    Ok(decode_message::<Result<T, Failure>>("peer response", response)??)
 }

@@ -12,7 +12,7 @@ mod sync;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use anabranch_base::{ErrorCode, Record, decode};
+use anabranch_base::{DecodeError, ErrorCode, Record, decode_message};
 use anabranch_transport::{BlockingConnection, ClientTls, ConnectOptions, TransportError};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -334,7 +334,13 @@ impl RemoteClient {
             self.idle_connections.lock().retain(|(idle_address, _)| idle_address != address);
         })?;
         self.bytes_received.fetch_add(response.len() as u64, Ordering::Relaxed);
-        let response = decode("response", &response)?;
+        let response = match decode_message("response", &response) {
+            // The outcome of the request stays unknown.
+            Err(error @ DecodeError::UnknownPart { .. }) => {
+                return Ok(Err(Failure::refuse(error.get_code(), error.to_string())));
+            }
+            result => result?,
+        };
         *is_unanswered = was_unanswered || matches!(response, Err(Failure::OutcomeUnknown(_)));
         self.idle_connections.lock().push((address.to_owned(), connection));
         Ok(response)

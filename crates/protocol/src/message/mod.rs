@@ -129,6 +129,7 @@ impl Request {
 impl Record for Request {
     const NAME: &'static str = "request";
     const FORMAT_VERSION: u8 = 1;
+    const IS_MESSAGE: bool = true;
 }
 
 /// Why a node did not produce a reply.

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_base::Record;
 use bytes::Bytes;
 use rayon::ThreadPool;
 
@@ -80,7 +79,7 @@ impl ProposalApplier {
     fn replay_proposals(&self, state: &mut State, proposals: &[(u64, &Bytes)]) -> Result<usize> {
         let (mut commands, mut proposal_count, mut is_batchable) = (Vec::new(), 0, true);
         for (_, payload) in proposals {
-            let proposal = Proposal::from_record(payload)?;
+            let proposal = Proposal::decode(payload)?;
             is_batchable &= proposal.commands.iter().all(Command::is_batchable);
             if !is_batchable && proposal_count > 0 {
                 break;

@@ -61,7 +61,7 @@ impl StateMachine for Machine {
     }
 
     fn fetch_dependencies(&self, payload: &Bytes, source: &Peer) -> Result<(), ApplicationError> {
-        let proposal = Proposal::from_record(payload).map_err(ServerError::from)?;
+        let proposal = Proposal::decode(payload)?;
         self.fetch_roots(proposal.list_dependencies(), source)
     }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_base::{DecodeError, Record, decode_prefix};
+use anabranch_base::{DecodeError, ErrorCode, Record, decode_prefix};
 use anabranch_history::{Branch, Entry, History, StoredWriteIndex, run_both};
 use anabranch_migrate::MigrationRun;
 use anabranch_protocol::{
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use super::clones::{LastSeenUpdate, LegacyCloneRecord};
 use super::{BranchLog, ChangeRecord, CloneRegistry, Database, PendingUpgrade, State, UpgradeId};
-use crate::error::Result;
+use crate::error::{Result, ServerError};
 
 /// One Raft entry. Without commands it only proves that its leader still leads.
 #[derive(Serialize, Deserialize)]
@@ -189,6 +189,15 @@ impl Command {
 }
 
 impl Proposal {
+    /// Decodes a Raft entry. Its checksum has been verified, so a failure means that a later release
+    /// proposed it. The node then waits for its own upgrade, and must not discard its state as damaged.
+    pub fn decode(record: &[u8]) -> Result<Self> {
+        Self::from_record(record).map_err(|error| {
+            let message = format!("a Raft entry needs a later release on this node: {error}");
+            ServerError::refuse(ErrorCode::UnsupportedFormat, message)
+        })
+    }
+
     /// Decodes `id` alone, in time independent of the proposal's size.
     pub fn decode_id(record: &[u8]) -> Result<u128> {
         let (_format_version, id): (u8, u128) = decode_prefix(Self::NAME, record)?;
@@ -306,5 +315,27 @@ impl State {
         let upgrades = Arc::make_mut(&mut self.upgrades);
         upgrades.remove(path);
         upgrades.extend(upgrade.map(|upgrade| (path.clone(), upgrade)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_base::encode;
+    use anabranch_consensus::ApplicationError;
+
+    use super::*;
+
+    #[test]
+    fn proposal_of_a_later_release_is_retried_and_not_treated_as_damage() {
+        let (version, id, command_count) = (Proposal::FORMAT_VERSION, 7_u128, 1_u8);
+        let later_entry = vec![Bytes::from(vec![Entry::FORMAT_VERSION + 1])];
+        for record in [
+            encode(&(version, id, command_count, 1000_u32)),
+            encode(&(version, id, command_count, 0_u32, ("tracker", "main"), later_entry)),
+            encode(&(version + 1, id)),
+        ] {
+            let error = ApplicationError::from(Proposal::decode(&record).err().unwrap());
+            assert!(matches!(error, ApplicationError::Transient(_)), "{error}");
+        }
     }
 }

@@ -8,6 +8,7 @@ mod delayed_changes;
 mod failover;
 mod faults;
 mod fuzzing;
+mod later_releases;
 mod memory;
 mod operations;
 mod sync;

@@ -64,7 +64,7 @@ pub use remote::DEFAULT_REMOTE;
 pub use repository::Repository;
 pub use revisions::{BranchInfo, CommitInfo, ResetMode, RevertReport, RowDifference, RowRevision};
 pub use sql::{
-    Connection, JsonCell, JsonRow, ScriptOptions, ScriptReport, TransactionStatus,
+    CommitMode, Connection, JsonCell, JsonRow, ScriptOptions, ScriptReport, TransactionStatus,
     has_side_effects, is_connection_setting,
 };
 pub use status::Status;

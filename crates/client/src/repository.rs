@@ -367,6 +367,15 @@ impl Repository {
         sync::sync_branch(&self.storage, &self.connections, remote, policy)
     }
 
+    /// Like [`Repository::sync`], and first applies the migrations that the remote has published.
+    pub fn migrate_and_sync(
+        &self,
+        remote: Option<&str>,
+        policy: ConflictPolicy,
+    ) -> Result<(MigrateReport, SyncReport)> {
+        sync::migrate_and_sync(&self.storage, &self.connections, remote, policy)
+    }
+
     /// Like [`Repository::sync`], after the script that returned `report`. It fails with `cancelled` if
     /// another process has switched away from the script's branch since.
     pub fn sync_script(

@@ -3,6 +3,7 @@
 use anabranch_client::SyncReport;
 
 use super::merge::ConflictHandling;
+use super::migrate::print_migration_summary;
 use super::resolve::print_writes;
 use crate::context::Context;
 use crate::error::Result;
@@ -12,21 +13,38 @@ use crate::quantity::format_count;
 const EXAMPLES: &str = "\
 Examples:
   anabranch sync
-  anabranch sync --on-conflict theirs --json";
+  anabranch sync --on-conflict theirs --json
+  anabranch sync --migrate";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
     /// The remote [default: origin, or else the first one that was added]
     remote: Option<String>,
+    /// First apply the migrations that the remote has published
+    #[arg(long)]
+    migrate: bool,
     #[command(flatten)]
     conflicts: ConflictHandling,
 }
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let policy = arguments.conflicts.get_policy();
-    let report = context.open_repository()?.sync(arguments.remote.as_deref(), policy)?;
-    print_sync_report(&report, &mut context.output)
+    let (repository, remote) = (context.open_repository()?, arguments.remote.as_deref());
+    let output = &mut context.output;
+    if !arguments.migrate {
+        return print_sync_report(&repository.sync(remote, policy)?, output);
+    }
+    let (migration, report) = repository.migrate_and_sync(remote, policy)?;
+    if output.is_json() {
+        let mut object = report.to_json();
+        object["migration"] = migration.to_json();
+        return output.print_json(object);
+    }
+    if !migration.applied.is_empty() {
+        print_migration_summary(&migration, output)?;
+    }
+    print_sync_report(&report, output)
 }
 
 pub fn print_sync_report(report: &SyncReport, output: &mut Output) -> Result<()> {

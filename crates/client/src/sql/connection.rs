@@ -11,6 +11,7 @@ use anabranch_table::{ChainHash, ColumnType, SchemaVersion, Snapshot, Value};
 
 use parking_lot::Mutex;
 
+use super::commit_mode::{CommitSettings, MESSAGE_SETTING, MODE_SETTING};
 use super::procedures::{Call, describe_partial_effect, explain_error, has_side_effects};
 use super::system_tables::register_system_tables;
 use super::transaction::OpenTransaction;
@@ -23,6 +24,7 @@ use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
 const VERSION_SETTING: &str = "schema_version";
 const BRANCH_SETTING: &str = "branch";
+const SETTINGS: [&str; 4] = [VERSION_SETTING, BRANCH_SETTING, MODE_SETTING, MESSAGE_SETTING];
 
 /// Whether a connection is inside `BEGIN`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +54,7 @@ pub struct Connection {
     /// The rows of a connection to a fixed revision, and an unsaved workspace whose head it is.
     revision_rows: Option<(Snapshot, Arc<Workspace>)>,
     pub(super) transaction: Option<OpenTransaction>,
+    pub(super) commit_settings: CommitSettings,
     is_read_only: bool,
     is_failed: bool,
     /// Whether the last statement was a `COMMIT` that failed.
@@ -112,6 +115,7 @@ impl Connection {
             branch_name,
             revision_rows,
             transaction: None,
+            commit_settings: CommitSettings::default(),
             is_read_only: false,
             is_failed: false,
             has_failed_commit: false,
@@ -220,6 +224,7 @@ impl Connection {
             return Err(Error::FailedTransaction);
         }
         let create_error = || Error::refuse(ErrorCode::Usage, "a claim needs an open transaction");
+        self.commit_settings.take_message();
         self.transaction.take().ok_or_else(create_error)?.push_as_claim(&self.connections, message)
     }
 
@@ -428,16 +433,15 @@ impl Connection {
     pub(super) fn end_transaction(&mut self, should_commit: bool) -> Result<()> {
         let should_commit = should_commit && !self.is_failed && self.revision_rows.is_none();
         (self.is_failed, self.is_read_only) = (false, false);
+        let message = self.commit_settings.take_message();
         let Some(mut transaction) =
             self.transaction.take().filter(|open| should_commit && open.is_used)
         else {
             return Ok(());
         };
-        let version = transaction.get_version();
         let applied_calls = std::mem::take(&mut transaction.applied_calls);
-        transaction.commit().map_err(|error| describe_partial_effect(error, &applied_calls))?;
-        self.version = version;
-        Ok(())
+        let result = self.store_transaction(transaction, message);
+        result.map_err(|error| describe_partial_effect(error, &applied_calls))
     }
 
     /// Runs a statement that neither begins nor ends the transaction.
@@ -452,6 +456,7 @@ impl Connection {
         }
         if is_write(statement) {
             self.require_writable()?;
+            self.commit_settings.record_write(statement);
         }
         match (statement.kind(), &mut self.transaction) {
             (StatementKind::Set { name, value }, _) => self.set_setting(name, value)?,
@@ -518,8 +523,11 @@ impl Connection {
 
     fn set_setting(&mut self, name: &str, value: &str) -> Result<()> {
         require_known_setting(name)?;
-        if name.eq_ignore_ascii_case(BRANCH_SETTING) {
-            return self.set_branch(value);
+        match name.to_ascii_lowercase().as_str() {
+            BRANCH_SETTING => return self.set_branch(value),
+            MODE_SETTING => return self.set_commit_mode(value.parse()?),
+            MESSAGE_SETTING => return self.set_commit_message(value),
+            _ => {}
         }
         let create_error =
             |_| SqlError::Invalid(format!("{VERSION_SETTING} must be a number, not {value:?}"));
@@ -529,9 +537,11 @@ impl Connection {
     fn show_setting(&self, name: &str, sink: &mut dyn RowSink) -> Result<()> {
         require_known_setting(name)?;
         sink.begin(&[describe_setting(name)])?;
-        let value = match name.eq_ignore_ascii_case(BRANCH_SETTING) {
-            true => self.branch_name.clone().map_or(Value::Null, Value::Text),
-            false => Value::Text(self.version.0.to_string()),
+        let value = match name.to_ascii_lowercase().as_str() {
+            BRANCH_SETTING => self.branch_name.clone().map_or(Value::Null, Value::Text),
+            MODE_SETTING => self.get_commit_mode().as_str().into(),
+            MESSAGE_SETTING => self.get_commit_message().into(),
+            _ => Value::Text(self.version.0.to_string()),
         };
         Ok(sink.push_row(&[value])?)
     }
@@ -578,12 +588,11 @@ fn require_known_setting(name: &str) -> Result<()> {
     if is_connection_setting(name) {
         return Ok(());
     }
-    let subject =
-        format!("the setting {name:?} (there are {VERSION_SETTING} and {BRANCH_SETTING})");
+    let subject = format!("the setting {name:?} (there are {})", SETTINGS.join(", "));
     Err(SqlError::Unsupported(subject).into())
 }
 
 /// Returns whether a [`Connection`] implements `SET` and `SHOW` for the setting `name`.
 pub fn is_connection_setting(name: &str) -> bool {
-    [VERSION_SETTING, BRANCH_SETTING].iter().any(|known| name.eq_ignore_ascii_case(known))
+    SETTINGS.iter().any(|known| name.eq_ignore_ascii_case(known))
 }

@@ -4,16 +4,19 @@
 //! a script that writes holds the clone's lock, and so never conflicts. An explicit transaction
 //! takes the lock only to commit, and fails if another one has changed a row that it changed.
 
+mod commit_mode;
 mod concurrent_changes;
 mod connection;
 mod json;
 mod moved_rows;
+mod parameters;
 mod procedures;
 mod running_claim;
 mod script;
 mod system_tables;
 mod transaction;
 
+pub use commit_mode::CommitMode;
 pub use connection::{Connection, TransactionStatus, is_connection_setting};
 pub(crate) use connection::{connect_sql, connect_sql_at};
 pub use json::{JsonCell, JsonRow};

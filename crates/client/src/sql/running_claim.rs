@@ -9,9 +9,9 @@ use anabranch_history::{Changeset, CommitKind};
 use anabranch_sql::{ReadSet, ResultColumn, RowSink, SqlError, Statement, StatementKind};
 use anabranch_table::Value;
 
-use super::Connection;
 use super::concurrent_changes::ConcurrentChanges;
 use super::transaction::OpenTransaction;
+use super::{CommitMode, Connection};
 use crate::Result;
 use crate::commit::merge_commits;
 use crate::commit_factory::CommitFactory;
@@ -43,6 +43,10 @@ impl Connection {
         sink: &mut dyn RowSink,
         run: impl Fn(&mut Self, OpenTransaction, &mut dyn RowSink) -> Result<T>,
     ) -> Result<Result<T>> {
+        if self.get_commit_mode() == CommitMode::Claim {
+            let transaction = self.begin_script(is_exclusive)?;
+            return Ok(run(self, transaction, sink));
+        }
         let is_dml = |statement: &Statement| matches!(statement.kind(), StatementKind::Dml(_));
         let mut transaction =
             if is_exclusive && self.require_writable().is_ok() && statements.iter().all(is_dml) {

@@ -3,9 +3,11 @@
 use anabranch_base::ErrorCode;
 use anabranch_history::CommitId;
 use anabranch_sql::{RowSink, Statement, StatementKind, parse_statements};
+use anabranch_table::Value;
 use itertools::Itertools;
 
 use super::connection::is_write;
+use super::parameters::require_used_parameters;
 use super::procedures::Call;
 use super::transaction::OpenTransaction;
 use super::{Connection, has_side_effects};
@@ -31,6 +33,11 @@ pub struct ScriptOptions<'a> {
     pub is_claim: bool,
     /// Discards everything unless the first statement that writes changes this many rows.
     pub expected_row_count: Option<u64>,
+    /// The values of `$1`, `$2` and so on, in every statement.
+    pub parameters: &'a [Value],
+    /// Parses each text among `parameters` as the type that its statement implies, as for the
+    /// arguments of a command.
+    pub infers_parameter_types: bool,
 }
 
 /// What a script did.
@@ -65,6 +72,7 @@ impl Connection {
             ));
         }
         require_finished_transactions(&statements)?;
+        require_used_parameters(&statements, options.parameters)?;
         self.get_interrupt_handle().begin_statement()?;
         if options.is_claim && options.commit_message.is_none() {
             return Err(Error::refuse(ErrorCode::Usage, "a claim needs a commit message"));
@@ -77,10 +85,10 @@ impl Connection {
             self.require_writable()?;
         }
         if let Some(message) = options.commit_message.filter(|_| options.is_claim) {
-            return self.execute_claim(&statements, message, options.expected_row_count, sink);
+            return self.execute_claim(&statements, message, &options, sink);
         }
         let run = |connection: &mut Self, transaction, sink: &mut dyn RowSink| {
-            connection.run_script(transaction, &statements, options.expected_row_count, sink)
+            connection.run_script(transaction, &statements, &options, sink)
         };
         let is_exclusive =
             options.commit_message.is_some() || statements.iter().any(has_side_effects);
@@ -114,14 +122,14 @@ impl Connection {
         &mut self,
         statements: &[Statement],
         message: &str,
-        expected_row_count: Option<u64>,
+        options: &ScriptOptions,
         sink: &mut dyn RowSink,
     ) -> Result<ScriptReport> {
         let (mut first_row_counts, mut rerun_count) = (None, 0);
         loop {
             let transaction = self.begin_script(true)?;
             transaction.require_claimable(&self.connections)?;
-            let row_counts = self.run_script(transaction, statements, expected_row_count, sink);
+            let row_counts = self.run_script(transaction, statements, options, sink);
             let result = row_counts.and_then(|row_counts| {
                 require_same_row_counts(
                     first_row_counts.get_or_insert(row_counts.clone()),
@@ -153,10 +161,11 @@ impl Connection {
         &mut self,
         transaction: OpenTransaction,
         statements: &[Statement],
-        expected_row_count: Option<u64>,
+        options: &ScriptOptions,
         sink: &mut dyn RowSink,
     ) -> Result<Vec<u64>> {
         self.transaction.insert(transaction).add_savepoint(SCRIPT_SAVEPOINT);
+        let expected_row_count = options.expected_row_count;
         let is_ddl = |statement: &Statement| *statement.kind() == StatementKind::Ddl;
         // Each savepoint has the number of `row_counts` that precede it.
         let (mut row_counts, mut savepoints) = (Vec::new(), vec![(SCRIPT_SAVEPOINT, 0)]);
@@ -169,6 +178,7 @@ impl Connection {
             require_current_savepoint(statement.kind(), &savepoints)?;
             match (statement.kind(), &mut self.transaction) {
                 (StatementKind::Ddl, _) => {
+                    self.commit_settings.record_write(statement);
                     self.run_ddl(&group.iter().map(Statement::text).join(";\n"))?
                 }
                 (StatementKind::Begin { .. } | StatementKind::Commit, Some(transaction)) => {
@@ -178,7 +188,9 @@ impl Connection {
                     transaction.roll_back_to(SCRIPT_SAVEPOINT)?
                 }
                 _ => {
-                    let row_count = self.run_statement(statement, &[], sink)?.changed_row_count;
+                    let parameters = self.bind_parameters(statement, options)?;
+                    let row_count =
+                        self.run_statement(statement, &parameters, sink)?.changed_row_count;
                     if is_write(statement) && expected_index.is_none() {
                         expected_index = Some(row_counts.len());
                         require_row_count(expected_row_count, row_count)?;

@@ -19,6 +19,7 @@ mod fetch;
 mod grafts;
 mod log_retention;
 mod lost_migrations;
+mod migration;
 mod other_remotes;
 mod pull;
 mod push;
@@ -36,6 +37,7 @@ pub use self::clone::CloneRequest;
 pub(crate) use self::clone::create_clone;
 use self::exchange::{Exchange, Interruption, LockPolicy, StepResult};
 pub(crate) use self::fetch::{fetch_entries, run_fetch_daemon};
+pub(crate) use self::migration::migrate_and_sync;
 pub(crate) use self::other_remotes::record_unsettled_push;
 use self::other_remotes::select_upstream;
 use self::pull::{pull_entries, pull_older_version};
@@ -81,6 +83,15 @@ pub(crate) fn sync_script(
         ));
     }
     run_command(update, connections, None, |exchange| push_and_pull(exchange, policy))
+}
+
+/// Syncs after a transaction on `branch_name` that [`crate::CommitMode::Sync`] has committed.
+pub(crate) fn sync_transaction(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    branch_name: &str,
+) -> Result<SyncReport> {
+    sync_script(storage, connections, Some(branch_name), ConflictPolicy::Stop)
 }
 
 /// Implements [`crate::Repository::push`].
@@ -170,14 +181,7 @@ fn run_command(
             let branch = exchange.update.state.branch.clone();
             keep_repeated_commits(exchange.update, &branch, error)
         });
-        result.map_err(|cause| match exchange.report.resolved_conflict_count {
-            0 => cause,
-            count => Error::AfterResolution {
-                resolved_conflict_count: count,
-                discarded_writes: std::mem::take(&mut exchange.report.writes.discarded),
-                cause: cause.into(),
-            },
-        })
+        result.map_err(|cause| exchange.report.add_resolution_to(cause))
     })
 }
 

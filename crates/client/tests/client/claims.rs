@@ -124,8 +124,9 @@ const CLAIM_TOP_ISSUE: &str = "UPDATE issues SET owner = 'me' WHERE id = (
         AND NOT EXISTS (SELECT 1 FROM blockers WHERE issue_id = id) ORDER BY priority LIMIT 1)
     RETURNING id";
 
-const CLAIM_OPTIONS: ScriptOptions =
-    ScriptOptions { commit_message: Some("claim"), is_claim: true, expected_row_count: None };
+fn create_claim_options() -> ScriptOptions<'static> {
+    ScriptOptions { commit_message: Some("claim"), is_claim: true, ..Default::default() }
+}
 
 #[track_caller]
 fn describe_outcome(
@@ -146,7 +147,7 @@ fn claim_after(missed: &str, claim: &str) -> String {
     let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
     other.commit_sql(missed);
     other.sync();
-    let outcome = describe_outcome(clone.run_script(claim, CLAIM_OPTIONS));
+    let outcome = describe_outcome(clone.run_script(claim, create_claim_options()));
     assert_converged(&remote, &[&other, &clone]);
     let claim_count = other.query("SELECT count(*) FROM anabranch_log WHERE claim");
     assert_eq!(claim_count, if outcome == "lost" { "0" } else { "1" });
@@ -243,8 +244,11 @@ fn late_commit_makes_a_range_stale() {
     old.migrate_from_remote();
     old.sync();
     let mut result = ResultSet::default();
-    let report =
-        clone.connect_sql().unwrap().execute_script(CLAIM_TOP_ISSUE, CLAIM_OPTIONS, &mut result);
+    let report = clone.connect_sql().unwrap().execute_script(
+        CLAIM_TOP_ISSUE,
+        create_claim_options(),
+        &mut result,
+    );
     assert_eq!((report.unwrap().rerun_count, format_rows(&result).as_str()), (1, "5"));
 }
 
@@ -295,7 +299,7 @@ fn claim_that_matches_no_row_is_checked_and_makes_no_commit() {
     let remote = Remote::start(&[QUEUE_SCHEMA], QUEUE_ROWS);
     let clone = remote.create_clone("clone");
     let pending = clone.commit_sql("UPDATE issues SET title = 'pending'");
-    let report = clone.run_script(claim, CLAIM_OPTIONS).unwrap();
+    let report = clone.run_script(claim, create_claim_options()).unwrap();
     assert_eq!((report.commit, report.push.unwrap().acknowledged_commits), (None, vec![pending]));
     assert_converged(&remote, &[&clone]);
     assert_eq!(clone.query("SELECT count(*) FROM anabranch_log"), "2");
@@ -339,7 +343,8 @@ fn script_runs_again_at_most_eight_times() {
         body,
     });
     let script = format!("SELECT count(*), push_event() FROM events; {CLAIM_TOP_ISSUE}");
-    let result = connection.execute_script(&script, CLAIM_OPTIONS, &mut ResultSet::default());
+    let result =
+        connection.execute_script(&script, create_claim_options(), &mut ResultSet::default());
     assert!(matches!(result, Err(Error::ClaimStale(_))), "{result:?}");
     assert_converged(&remote, &[&clone]);
     assert_eq!(clone.query("SELECT count(*) FROM events"), "9");
@@ -404,7 +409,7 @@ fn claim_guards_the_cells_by_which_a_constraint_skips_or_replaces_a_row() {
         let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
         other.commit_sql(&format!("UPDATE t SET {missed} WHERE id = 1"));
         other.sync();
-        let outcome = describe_outcome(clone.run_script(claim, CLAIM_OPTIONS));
+        let outcome = describe_outcome(clone.run_script(claim, create_claim_options()));
         assert_converged(&remote, &[&other, &clone]);
         let rows = other.query("SELECT a, b FROM t ORDER BY id");
         assert_eq!(format!("{outcome}: {rows}"), expected, "{missed}: {claim}");

@@ -776,8 +776,12 @@ fn only_a_claim_keeps_a_counter_exact_when_two_clones_delete_one_comment() {
         let remote =
             Remote::start(&[ISSUES], &format!("{ISSUE}; INSERT INTO comments VALUES ('c', '1')"));
         let clones = ["a", "b"].map(|name| remote.create_clone(name));
-        let options =
-            || ScriptOptions { commit_message: Some(""), is_claim, expected_row_count: Some(1) };
+        let options = || ScriptOptions {
+            commit_message: Some(""),
+            is_claim,
+            expected_row_count: Some(1),
+            ..Default::default()
+        };
         let results = clones.each_ref().map(|clone| clone.run_script(DELETE, options()).is_ok());
         assert_eq!(results, [true, !is_claim]);
         assert_converged(&remote, &clones.each_ref());

@@ -267,6 +267,7 @@ impl TestClone {
                 commit_message: Some(sql),
                 is_claim: true,
                 expected_row_count: Some(1),
+                ..Default::default()
             },
         )
     }

@@ -265,7 +265,7 @@ fn reinsert_in_a_claim_is_no_decrement() {
             let options = ScriptOptions {
                 commit_message: Some("Reset"),
                 is_claim: true,
-                expected_row_count: None,
+                ..Default::default()
             };
             let sql = format!("DELETE FROM t WHERE id = '1'; {ROWS}; {children_sql}");
             clone.connect_sql()?.execute_script(&sql, options, &mut ResultSet::default()).map(drop)

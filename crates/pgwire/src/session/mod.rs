@@ -4,6 +4,7 @@
 //! one implicit transaction. A statement that is alone there runs under the clone's lock instead, so
 //! it never fails to serialize. So does a pipeline that starts with a write and soon ends.
 
+mod commit_settings;
 mod extended;
 mod suspended;
 
@@ -21,6 +22,7 @@ use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{self, CommandComplete, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 
+use self::commit_settings::CommitDefaults;
 use self::extended::{Portal, PreparedStatement};
 use self::suspended::{SuspendedResult, create_spool};
 use crate::catalog::{Identity, register_catalog};
@@ -59,6 +61,7 @@ struct Executor {
     settings: Settings,
     /// The values that `RESET` restores.
     startup_settings: Settings,
+    commit_defaults: CommitDefaults,
     statements: HashMap<String, Arc<PreparedStatement>>,
 }
 
@@ -93,6 +96,7 @@ impl<'a> Session<'a> {
             registration,
             identity,
             executor: Executor {
+                commit_defaults: CommitDefaults::from_connection(&connection),
                 connection,
                 settings,
                 startup_settings,
@@ -365,6 +369,11 @@ impl Executor {
         output: &mut dyn Write,
     ) -> Result<u64> {
         let mut writer = ResultWriter::new(output, shape);
+        if self.require_no_failure().is_ok()
+            && self.commit_defaults.apply_reset(command, &mut self.connection)?
+        {
+            return writer.finish();
+        }
         match command {
             Command::Sql(statement) if !is_session_setting(statement) => {
                 let outcome = self.connection.execute(statement, parameters, &mut writer)?;

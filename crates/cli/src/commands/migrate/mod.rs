@@ -7,8 +7,8 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anabranch_client::{
-    BulkPriority, CommitId, Error as ClientError, MigrationFile, MigrationSource, Options,
-    Repository, SchemaVersion, read_migration_directory,
+    BulkPriority, CommitId, Error as ClientError, MigrateReport, MigrationFile, MigrationSource,
+    Options, Repository, SchemaVersion, read_migration_directory,
 };
 use itertools::Itertools;
 use serde_json::json;
@@ -117,6 +117,10 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let mut object = report.to_json();
     object["bytes_received"] = repository.get_bytes_received().into();
     output.print_json(object)?;
+    print_migration_summary(&report, output)
+}
+
+pub fn print_migration_summary(report: &MigrateReport, output: &mut Output) -> Result<()> {
     let summary = match report.is_resumed {
         _ if report.applied.is_empty() => "Already at",
         true => "Resumed and migrated to",

@@ -7,7 +7,7 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anabranch_client::{
-    CommitId, Connection, Repository, SchemaVersion, ScriptOptions, SyncReport,
+    CommitId, Connection, Repository, SchemaVersion, ScriptOptions, SyncReport, Value,
 };
 use serde_json::json;
 
@@ -23,6 +23,7 @@ const EXAMPLES: &str = "\
 Examples:
   anabranch sql
   anabranch sql 'SELECT * FROM issues' --format csv --as-of HEAD~3
+  anabranch sql 'SELECT * FROM issues WHERE owner = $1 LIMIT $2' --param ada --param 10
   anabranch sql -f triage.sql --commit 'Triage the new issues' --sync
   anabranch sql \"UPDATE issues SET owner = 'me' WHERE id = 'a-1' AND owner IS NULL\" \\
       --commit 'Claim a-1' --push --expect-rows 1";
@@ -36,6 +37,9 @@ pub struct Arguments {
     /// Read the statements from this file
     #[arg(short, long, conflicts_with = "sql")]
     file: Option<PathBuf>,
+    /// The value of $1; repeat it for $2 and so on. It takes the type that the statement implies
+    #[arg(long = "param", value_name = "VALUE", allow_hyphen_values = true)]
+    parameters: Vec<String>,
     /// How to print results
     #[arg(long, default_value = "table")]
     format: ResultFormat,
@@ -89,8 +93,10 @@ impl Arguments {
 
 pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
     let repository = context.open_repository()?;
-    let is_scripted =
-        context.output.is_json() || arguments.commit.is_some() || arguments.expect_rows.is_some();
+    let is_scripted = context.output.is_json()
+        || arguments.commit.is_some()
+        || arguments.expect_rows.is_some()
+        || !arguments.parameters.is_empty();
     let script = match (arguments.sql.take(), arguments.file.as_deref()) {
         (Some(script), _) => script,
         (None, None) if !is_scripted && std::io::stdin().is_terminal() => {
@@ -102,7 +108,10 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
     if arguments.schema_version.is_none() {
         connection.defer_schema_version();
     }
+    let parameters = Vec::from_iter(arguments.parameters.drain(..).map(Value::Text));
     let options = ScriptOptions {
+        parameters: &parameters,
+        infers_parameter_types: true,
         commit_message: arguments.commit.as_deref(),
         is_claim: arguments.push,
         expected_row_count: arguments.expect_rows,

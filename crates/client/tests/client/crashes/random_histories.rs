@@ -147,7 +147,7 @@ impl Operation {
         let status = clone.get_status()?;
         let write = |commit_message, is_claim| {
             let sql = format_write(number, status.schema_version, self == Self::BulkWrite);
-            let options = ScriptOptions { commit_message, is_claim, expected_row_count: None };
+            let options = ScriptOptions { commit_message, is_claim, ..Default::default() };
             clone.run_script(&sql, options).map(drop)
         };
         let files = MigrationSource::Files(&host.remote.migrations);

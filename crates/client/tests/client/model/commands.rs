@@ -199,6 +199,7 @@ pub fn claim_issue(
             commit_message: Some("claim"),
             is_claim: true,
             expected_row_count: Some(1),
+            ..Default::default()
         };
         let result = run_script(user.clone, &sql, options);
         user.record.add_event(

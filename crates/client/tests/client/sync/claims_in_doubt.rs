@@ -18,7 +18,7 @@ fn create_claim_in_doubt(remote: &mut Remote, sql: &str) -> TestClone {
     let script_options = anabranch_client::ScriptOptions {
         commit_message: Some("claim"),
         is_claim: true,
-        expected_row_count: None,
+        ..Default::default()
     };
     assert_fails(
         remote.open_clone("clone", options).run_script(sql, script_options),

@@ -1,0 +1,82 @@
+//! The parameters of a script, which all of its statements share.
+
+use std::borrow::Cow;
+
+use anabranch_base::ErrorCode;
+use anabranch_sql::{Description, SqlError, Statement, TokenKind, tokenize};
+use anabranch_table::Value;
+
+use super::{Connection, ScriptOptions};
+use crate::{Error, Result};
+
+/// Fails if no statement uses the last of `parameters`, as when a shell has expanded `$1`.
+pub(super) fn require_used_parameters(
+    statements: &[Statement],
+    parameters: &[Value],
+) -> Result<()> {
+    let mut used_count = 0;
+    for statement in statements {
+        if used_count >= parameters.len() {
+            break;
+        }
+        let tokens = tokenize(statement.text()).map_err(SqlError::from)?;
+        let tokens = tokens.iter().filter(|token| token.kind == TokenKind::Parameter);
+        used_count = used_count.max(tokens.fold(0, |count: usize, token| {
+            token.text[1..].parse().map_or(count.saturating_add(1), |number| count.max(number))
+        }));
+    }
+    if used_count >= parameters.len() {
+        return Ok(());
+    }
+    Err(Error::refuse_with_hint(
+        ErrorCode::Sql,
+        format!(
+            "the script has {used_count} parameter(s), but {} value(s) were given",
+            parameters.len()
+        ),
+        "in a shell, write \\$1 inside double quotes, or put the script in single quotes",
+    ))
+}
+
+impl Connection {
+    /// Returns the values that `statement` gets from the parameters in `options`.
+    pub(super) fn bind_parameters<'a>(
+        &mut self,
+        statement: &Statement,
+        options: &ScriptOptions<'a>,
+    ) -> Result<Cow<'a, [Value]>> {
+        if !options.infers_parameter_types || options.parameters.is_empty() {
+            return Ok(options.parameters.into());
+        }
+        let description = self.describe(statement, &[])?;
+        let values = options.parameters.iter().take(description.parameter_types.len());
+        let convert = |(index, value): (usize, &Value)| match value {
+            Value::Text(text) => parse_parameter(&description, index, text),
+            value => Ok(value.clone()),
+        };
+        values.enumerate().map(convert).collect()
+    }
+}
+
+/// Returns `text` as a value of the type that `description` has for the parameter with `index`.
+fn parse_parameter(description: &Description, index: usize, text: &str) -> Result<Value> {
+    let number = index + 1;
+    let value = match description.parameter_types[index] {
+        Some(column_type) => column_type.parse_text(text).map_err(|cause| {
+            Error::refuse(cause.get_code(), format!("parameter ${number}: {cause}"))
+        })?,
+        None => text.into(),
+    };
+    // SQLite orders every number before every text, so a wrong guess would give a wrong answer.
+    if description.ambiguous_parameters.contains(&index) && text.parse().is_ok_and(f64::is_finite) {
+        let message = format!("parameter ${number} could be a number or text");
+        let hint = format!("write ${number}::int, ${number}::float8 or ${number}::text");
+        return Err(Error::refuse_with_hint(ErrorCode::Sql, message, hint));
+    }
+    if description.respelled_parameters.contains(&index) && value.to_string() != text {
+        let message = format!("parameter ${number} is used both as text and with another type");
+        let hint = "pass the value in two parameters";
+        return Err(Error::refuse_with_hint(ErrorCode::Sql, message, hint));
+    }
+    Ok(value)
+}

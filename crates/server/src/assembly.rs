@@ -120,6 +120,7 @@ impl Components {
             builds: builds.clone(),
             data_directory: directory.clone(),
             is_hung: Default::default(),
+            problem: Default::default(),
         };
         let merge_thread_count = get_core_count().min(MAX_MERGE_THREAD_COUNT);
         let components = Self {
@@ -252,6 +253,7 @@ impl Components {
 
     pub fn create_monitoring_server(&self) -> MonitoringServer {
         MonitoringServer {
+            disk_monitor: self.disk_monitor.clone(),
             storage: self.storage.clone(),
             states: self.states.clone(),
             pipeline: self.pipeline.clone(),

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anabranch_protocol::Failure;
 use anabranch_store::{FileSystem, OpenMode, OsFileSystem};
+use parking_lot::Mutex;
 
 use crate::builds::Builds;
 use crate::cluster_handle::ClusterHandle;
@@ -27,18 +28,19 @@ pub(crate) struct DiskMonitor {
     pub builds: Arc<Builds>,
     pub data_directory: PathBuf,
     pub is_hung: AtomicBool,
+    /// The result of the last check.
+    pub problem: Mutex<Option<String>>,
 }
 
 impl DiskMonitor {
     /// Runs until the runtime stops.
     pub async fn check_periodically(self: Arc<Self>) {
-        let mut last_problem = None;
-        let mut report_problem = |problem: Option<String>| {
-            if problem.is_some() && problem != last_problem {
+        let report_problem = |problem: Option<String>| {
+            if problem.is_some() && problem != *self.problem.lock() {
                 tracing::warn!(problem, "this node leads only if no other voter can");
             }
             self.cluster.get_node().inspect(|node| node.set_impaired(problem.is_some())).ok();
-            last_problem = problem;
+            *self.problem.lock() = problem;
         };
         loop {
             let monitor = Arc::clone(&self);

@@ -8,6 +8,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
+use crate::disk_monitor::DiskMonitor;
 use crate::metrics::{Exposition, Metrics};
 use crate::pipeline::Pipeline;
 use crate::state_store::StateStore;
@@ -19,6 +20,7 @@ const MAX_CONNECTION_COUNT: usize = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct MonitoringServer {
+    pub disk_monitor: Arc<DiskMonitor>,
     pub storage: Arc<Storage>,
     pub states: Arc<StateStore>,
     pub pipeline: Arc<Pipeline>,
@@ -49,8 +51,8 @@ impl MonitoringServer {
         while lines.next_line().await?.is_some_and(|line| !line.is_empty()) {}
         let (status, body) = match request_line.split([' ', '?']).take(2).collect::<Vec<_>>()[..] {
             ["GET", "/metrics"] => ("200 OK", self.render_metrics()),
-            ["GET", "/health"] => match self.states.read_current().await {
-                Ok(_) => ("200 OK", format!("{}\n", self.reporter.get_node_status().role)),
+            ["GET", "/health"] => match self.check_health().await {
+                Ok(()) => ("200 OK", format!("{}\n", self.reporter.get_node_status().role)),
                 Err(error) => ("503 Service Unavailable", format!("{error}\n")),
             },
             _ => ("404 Not Found", "expected GET /health or GET /metrics\n".to_owned()),
@@ -61,6 +63,14 @@ impl MonitoringServer {
             body.len()
         );
         stream.write_all(response.as_bytes()).await
+    }
+
+    /// Returns why the node cannot serve a current read or store a push.
+    async fn check_health(&self) -> Result<(), String> {
+        if let Some(problem) = self.disk_monitor.problem.lock().clone() {
+            return Err(problem);
+        }
+        self.states.read_current().await.map(drop).map_err(|error| error.to_string())
     }
 
     fn render_metrics(&self) -> String {

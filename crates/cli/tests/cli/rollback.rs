@@ -76,7 +76,8 @@ fn node_restored_to_a_sole_voter_is_stopped_by_its_witness_a_client_or_a_peer() 
         let list = addresses.join(",");
         sandbox.run_json(&["cluster", "init", "--data", CLUSTER_DIRECTORY, "--addresses", &list]);
         for address in &addresses {
-            current.run_json(&["remote", "add-node", address]);
+            let arguments = ["remote", "add-node", address, "--retry-timeout", "1s", "--json"];
+            current.run_command(&arguments).expect_error("unavailable");
         }
         start_all_nodes(&sandbox);
         wait_until_all_nodes_vote(&sandbox);

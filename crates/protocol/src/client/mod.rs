@@ -88,6 +88,11 @@ pub struct Response<T> {
 }
 
 impl RemoteClient {
+    /// Returns how long a call retries while the remote is unavailable.
+    pub fn get_retry_timeout(&self) -> Duration {
+        self.retry_timeout
+    }
+
     /// Returns a client with the credentials of [`Credentials::load`].
     pub fn open(url: RemoteUrl, options: ClientOptions) -> Result<Self> {
         let credentials = Credentials::load(&url)?;

@@ -1,5 +1,6 @@
 //! `remote`: the clone's list of remotes, and the administration of a remote.
 
+mod membership;
 mod status;
 
 use std::sync::Arc;
@@ -160,7 +161,9 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
             (json!({ "id": id.to_string() }), "Deleted the database".into())
         }
         Action::AddNode { address, replica } => {
-            connect()?.add_node(&address, !replica)?;
+            let client = connect()?;
+            client.add_node(&address, !replica)?;
+            membership::wait_until_node_answers(&client, &address)?;
             (json!({ "address": address, "voter": !replica }), format!("Added the node {address}"))
         }
         Action::RemoveNode { address } => {

@@ -27,6 +27,7 @@ mod commit;
 mod commit_factory;
 mod connections;
 mod error;
+mod feed;
 mod maintenance;
 mod merging;
 mod options;
@@ -47,13 +48,14 @@ pub use anabranch_base::ErrorCode;
 pub use anabranch_history::{CommitId, ConflictKind};
 pub use anabranch_migrate::{MigrationFile, UndeclaredReference, read_migration_directory};
 pub use anabranch_mirror::{Progress, ProgressCallback, Warning, WarningCallback};
-pub use anabranch_protocol::Credentials;
+pub use anabranch_protocol::{Credentials, Cursor, FeedCommitInfo};
 pub use anabranch_sql::{Outcome, ResultColumn, ResultSet, RowSink, SqlError, Statement};
 pub use anabranch_store::BulkPriority;
 pub use anabranch_table::{ChainHash, ColumnType, RootHash, Row, SchemaVersion, Value};
 pub use anabranch_transfer::{DateOrder, Format, ImportOptions, ImportReport};
 
 pub use error::{Error, Result, VersionError};
+pub use feed::{Changes, FollowOptions, WatchOptions, WatchStart, WatchedCommit, Watcher};
 pub use maintenance::{GarbageReport, VerifyReport};
 pub use merging::{
     ConflictPolicy, ConflictReport, ListedWrite, MergeReport, NamedRow, ResolveReport, Side,

@@ -50,6 +50,8 @@ pub struct Options {
     /// The priority of bulk work. By default a migration has a low one, which keeps the commits and
     /// syncs of other clones fast, and all other work has a normal one.
     pub priority: Option<BulkPriority>,
+    /// Makes every SQL connection refuse writes, including the version control functions.
+    pub is_sql_read_only: bool,
     /// Receives warnings.
     pub warnings: Option<WarningCallback>,
     /// Receives progress reports.
@@ -77,6 +79,7 @@ impl Default for Options {
             memory_limit: None,
             thread_count: None,
             priority: None,
+            is_sql_read_only: false,
             warnings: None,
             progress: None,
             garbage_collector: GarbageCollector::default(),

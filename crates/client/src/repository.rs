@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anabranch_protocol::RemoteClient;
 use anabranch_sql::Transaction;
@@ -13,6 +14,7 @@ use anabranch_table::Snapshot;
 use anabranch_tree::BulkContext;
 
 use crate::connections::ConnectionCache;
+use crate::feed::{self, FollowOptions, WatchOptions, Watcher};
 use crate::maintenance::RemoteMaintenance;
 use crate::revisions::{ReadView, Visitor};
 use crate::storage::{CloneStorage, Maintenance};
@@ -396,6 +398,34 @@ impl Repository {
     /// and then gets a version error.
     pub fn pull(&self, remote: Option<&str>, policy: ConflictPolicy) -> Result<SyncReport> {
         sync::pull_branch(&self.storage, &self.connections, remote, policy)
+    }
+
+    /// Like [`Repository::pull`]. If that brings no commit, it waits up to `timeout` for one, and pulls again.
+    pub fn pull_with_wait(
+        &self,
+        remote: Option<&str>,
+        policy: ConflictPolicy,
+        timeout: Duration,
+    ) -> Result<SyncReport> {
+        feed::pull_after_waiting(&self.storage, &self.connections, remote, policy, timeout)
+    }
+
+    /// Waits up to `timeout` until the remote has a commit or a migration that the clone has not
+    /// pulled, and returns whether it has. The clone does not change.
+    pub fn wait_for_commit(&self, remote: Option<&str>, timeout: Duration) -> Result<bool> {
+        feed::wait_for_commit(&self.storage, &self.connections, remote, timeout)
+    }
+
+    /// Pulls each commit as the remote acknowledges it, until `should_stop` is set. A failure is a
+    /// [`crate::Warning`], and the pulls resume once its cause is gone.
+    pub fn keep_pulled(&self, options: FollowOptions, should_stop: &AtomicBool) {
+        feed::keep_pulled(&self.storage, &self.connections, options, should_stop);
+    }
+
+    /// Returns the change feed of the current branch on a remote. The clone does not change, and
+    /// may be at an older schema version.
+    pub fn watch(&self, options: WatchOptions) -> Result<Watcher> {
+        feed::start_watcher(&self.storage, &self.connections, options)
     }
 
     /// Brings the store up to date with the remote. What the clone reads does not change.

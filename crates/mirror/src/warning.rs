@@ -28,4 +28,7 @@ pub enum Warning {
     /// A statement of a migration could not give the clone's local tables all of its rows.
     #[error("the local tables may lack rows: {0}")]
     IncompleteLocalTables(String),
+    /// A clone that is kept pulled cannot pull for now.
+    #[error("the clone is falling behind the remote: {0}")]
+    PullFailed(String),
 }

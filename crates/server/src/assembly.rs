@@ -28,7 +28,7 @@ use crate::pipeline::{JobQueue, Pipeline, PushMerger, RoundRunner};
 use crate::push::PushScheduler;
 use crate::relay::RelayTarget;
 use crate::service::{
-    BranchHandler, ClientService, DownloadHandler, Handlers, PageReader, SyncHandler,
+    BranchHandler, ClientService, DownloadHandler, FeedHandler, Handlers, PageReader, SyncHandler,
     UpgradeHandler, UploadHandler,
 };
 use crate::state::State;
@@ -212,7 +212,9 @@ impl Components {
             self.backlog.clone(),
             self.pipeline.clone(),
         );
+        let feed = FeedHandler::new(self.storage.clone(), self.states.clone(), admission.clone());
         Handlers {
+            feed: Arc::new(feed),
             sync: Arc::new(SyncHandler {
                 cluster: self.cluster.clone(),
                 storage: self.storage.clone(),

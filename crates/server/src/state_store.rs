@@ -84,7 +84,12 @@ impl StateStore {
     /// Returns the applied state, which includes every command of the applied state `earlier` and
     /// all that were applied since.
     pub fn get_successor(&self, earlier: &State) -> Result<Arc<State>> {
-        let state = Some(self.get_applied()).filter(|state| state.generation == earlier.generation);
+        self.get_applied_of(earlier.generation)
+    }
+
+    /// Like [`Self::get_successor`], for a caller that has kept only the earlier state's `generation`.
+    pub fn get_applied_of(&self, generation: u64) -> Result<Arc<State>> {
+        let state = Some(self.get_applied()).filter(|state| state.generation == generation);
         state.ok_or_else(|| ServerError::create_unavailable("the node has loaded a checkpoint"))
     }
 

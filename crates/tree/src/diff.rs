@@ -33,6 +33,8 @@ pub struct Diff {
     nodes: NodeStore,
     /// The trees, until their roots are loaded.
     trees: Option<[Tree; 2]>,
+    /// The last key to skip, until the roots are loaded.
+    start: Option<Bytes>,
     before: Side,
     after: Side,
 }
@@ -76,6 +78,18 @@ impl Side {
         Ok(())
     }
 
+    /// Removes the entries up to and including `key`.
+    fn skip_through(&mut self, nodes: &NodeStore, key: &[u8]) -> Result<()> {
+        while let Some((node, index)) = self.peek() {
+            match (node.get_key(index) <= key, node.level()) {
+                (true, _) => self.skip_item(),
+                (false, 0) => break,
+                (false, _) => self.expand_item(nodes)?,
+            }
+        }
+        Ok(())
+    }
+
     /// Removes and returns the first item, a leaf entry, if `is_selected`.
     fn take_entry(
         &mut self,
@@ -94,20 +108,30 @@ impl Tree {
     /// Returns the changes that turn this tree into `other`. Shared subtrees are not read.
     pub fn diff(&self, nodes: &NodeStore, other: &Tree) -> Diff {
         let trees = (self != other).then(|| [self.clone(), other.clone()]);
-        Diff { nodes: nodes.clone(), trees, before: Side::default(), after: Side::default() }
+        let (before, after) = Default::default();
+        Diff { nodes: nodes.clone(), trees, start: None, before, after }
     }
 }
 
 impl Diff {
+    /// Omits the keys up to and including `start`, and reads no subtree that has only such keys.
+    pub fn start_after(self, start: Option<Bytes>) -> Self {
+        Self { start, ..self }
+    }
+
     pub(crate) fn nodes(&self) -> &NodeStore {
         &self.nodes
     }
 
     fn find_next(&mut self) -> Result<Option<Difference>> {
-        let Self { nodes, trees, before, after } = self;
+        let Self { nodes, trees, start, before, after } = self;
         if let Some([before_tree, after_tree]) = trees.take() {
             before.path.extend(before_tree.load_root(nodes)?.map(|root| (root, 0)));
             after.path.extend(after_tree.load_root(nodes)?.map(|root| (root, 0)));
+        }
+        if let Some(start) = start.take() {
+            before.skip_through(nodes, &start)?;
+            after.skip_through(nodes, &start)?;
         }
         loop {
             // The side whose item is larger: `Less` is `before`. Of two subtrees at one level, the

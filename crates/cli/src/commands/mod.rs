@@ -33,6 +33,7 @@ mod switch;
 mod sync;
 mod token;
 mod verify;
+mod watch;
 
 pub use self::gc::BackgroundCollections;
 use crate::context::Context;
@@ -83,6 +84,8 @@ pub enum Command {
     Pull(pull::Arguments),
     /// Download commits without changing what this clone reads
     Fetch(fetch::Arguments),
+    /// Print each commit that the remote acknowledges, as a line of JSON
+    Watch(watch::Arguments),
     /// List the conflicts of a stopped merge, pull or sync
     Conflicts(conflicts::Arguments),
     /// Resolve conflicts
@@ -116,7 +119,8 @@ impl Command {
     /// reads stdin.
     pub fn classify_for_forwarding(&self) -> Option<Idempotence> {
         match self {
-            Self::Status(_) | Self::Sync(_) | Self::Pull(_) => Some(Idempotence::Idempotent),
+            Self::Status(_) | Self::Sync(_) => Some(Idempotence::Idempotent),
+            Self::Pull(arguments) if !arguments.is_waiting() => Some(Idempotence::Idempotent),
             Self::Push(arguments) if arguments.is_ordinary() => Some(Idempotence::Idempotent),
             Self::Commit(_) => Some(Idempotence::NotIdempotent),
             Self::Sql(arguments) if arguments.has_script() => Some(Idempotence::NotIdempotent),
@@ -146,6 +150,7 @@ impl Command {
             Self::Push(arguments) => push::run(arguments, context),
             Self::Pull(arguments) => pull::run(arguments, context),
             Self::Fetch(arguments) => fetch::run(arguments, context),
+            Self::Watch(arguments) => watch::run(arguments, context),
             Self::Conflicts(arguments) => conflicts::run(arguments, context),
             Self::Resolve(arguments) => resolve::run(arguments, context),
             Self::Migrate(arguments) => migrate::run(arguments, context),

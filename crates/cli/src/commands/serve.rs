@@ -1,8 +1,10 @@
 //! `serve`: a PostgreSQL wire endpoint for the clone.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anabranch_base::get_variable;
+use anabranch_client::{FollowOptions, Options};
 use anabranch_pgwire::{Certificate, ServeError, Server, ServerOptions, generate_password};
 use serde_json::json;
 
@@ -11,11 +13,14 @@ use crate::error::{CommandError, Result};
 use crate::signals::register_stop_flag;
 
 const PASSWORD_VARIABLE: &str = "ANABRANCH_SQL_PASSWORD";
+/// That of a main thread, because SQLite recurses over the expressions of a migration.
+const FOLLOWER_STACK_BYTES: usize = 8 << 20;
 
 const EXAMPLES: &str = "\
 Examples:
   anabranch serve    # prints a generated password
   ANABRANCH_SQL_PASSWORD=secret anabranch serve --listen 127.0.0.1:6543
+  anabranch serve --follow --migrate --read-only    # a shared, current view
   anabranch serve --listen 0.0.0.0:5432 --tls-certificate server.crt --tls-key server.key";
 
 #[derive(clap::Args)]
@@ -33,10 +38,23 @@ pub struct Arguments {
     /// Refuse clients beyond this many
     #[arg(long, value_name = "N", default_value_t = 100)]
     max_connections: usize,
+    /// Pull each commit as the remote acknowledges it
+    #[arg(long)]
+    follow: bool,
+    /// With --follow, also apply the migrations that the remote publishes
+    #[arg(long, requires = "follow")]
+    migrate: bool,
+    /// Refuse every write, including the version control functions
+    #[arg(long)]
+    read_only: bool,
 }
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
-    let repository = context.open_repository()?;
+    let options = Options { is_sql_read_only: arguments.read_only, ..context.create_options()? };
+    let repository = context.open_repository_with(options)?;
+    let follower = arguments.follow.then(|| repository.clone());
+    // This fails for a clone without a remote.
+    follower.iter().try_for_each(|follower| follower.get_remote_client(None).map(drop))?;
     let certificate = match arguments.tls_certificate.zip(arguments.tls_key) {
         Some((chain_path, key_path)) => {
             Some(Certificate { chain_pem: read_file(&chain_path)?, key_pem: read_file(&key_path)? })
@@ -62,6 +80,13 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     }
     // A script needs the URL while the server runs, and nothing after this point fails.
     output.get_raw_stdout().release()?;
+    if let Some(follower) = follower {
+        let options = FollowOptions { remote: None, should_migrate: arguments.migrate };
+        let should_stop = Arc::clone(&should_stop);
+        // The exit may interrupt a pull or a migration, as it may interrupt any command.
+        let builder = std::thread::Builder::new().stack_size(FOLLOWER_STACK_BYTES);
+        builder.spawn(move || follower.keep_pulled(options, &should_stop))?;
+    }
     server.run(&should_stop);
     Ok(())
 }

@@ -178,6 +178,12 @@ impl Output {
         Ok(())
     }
 
+    /// Prints a warning on stderr, also if JSON was requested.
+    pub fn print_warning(&self, text: &str) {
+        self.clear_progress();
+        print_diagnostic(self.color, YELLOW, "warning", text);
+    }
+
     /// Prints `error` and its hint on stderr.
     pub fn print_error(&self, error: &CommandError) {
         self.clear_progress();

@@ -22,3 +22,4 @@ mod support;
 mod terminal;
 mod tracker;
 mod transcripts;
+mod watch;

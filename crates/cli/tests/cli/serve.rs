@@ -28,7 +28,11 @@ struct ServeProcess {
 
 impl ServeProcess {
     fn start(clone: &CloneDirectory) -> Self {
-        let arguments = ["serve", "--listen", "127.0.0.1:0", "--json"];
+        Self::start_with(clone, &[])
+    }
+
+    fn start_with(clone: &CloneDirectory, options: &[&str]) -> Self {
+        let arguments = [&["serve", "--listen", "127.0.0.1:0", "--json"], options].concat();
         let mut process = Process::spawn_piped(&mut clone.create_command(&arguments));
         let mut stdout = BufReader::new(process.get_child().stdout.take().unwrap()).lines();
         let announcement: serde_json::Value =
@@ -118,4 +122,34 @@ async fn a_result_that_cannot_be_buffered_leaves_its_write_in_doubt() {
     let result = client.batch_execute("UPDATE t SET n = 1 RETURNING zeroblob(700000)").await;
     assert_eq!(result.unwrap_err().code().unwrap().code(), "08007");
     assert_eq!(client.query_one("SELECT n FROM t", &[]).await.unwrap().get::<_, i64>(0), 1);
+}
+
+#[tokio::test]
+async fn read_only_follower_shows_new_commits_and_refuses_every_write() {
+    let sandbox = Sandbox::with_cluster(1);
+    let writer = sandbox.publish_clone("writer", "CREATE TABLE t (id INTEGER PRIMARY KEY)");
+    let viewer = sandbox.create_clone("viewer");
+    let server = ServeProcess::start_with(&viewer, &["--follow", "--read-only"]);
+    let (client, _) = server.connect().await;
+    writer.run_json(&["sql", "INSERT INTO t VALUES (1)", "--commit", "Add 1", "--sync"]);
+    let deadline = Instant::now() + TIMEOUT;
+    while client.query("SELECT id FROM t", &[]).await.unwrap().is_empty() {
+        assert!(Instant::now() < deadline, "the server has not pulled the commit");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let status = viewer.run_json(&["status"]);
+    for script in [
+        "DELETE FROM t",
+        "BEGIN READ WRITE; INSERT INTO t VALUES (2); COMMIT",
+        "SELECT 1; UPDATE t SET id = 2 RETURNING id",
+        "CREATE LOCAL TABLE u (id INTEGER PRIMARY KEY)",
+        "SELECT anabranch_revert('HEAD')",
+        "SELECT anabranch_create_branch('other')",
+    ] {
+        let error = client.batch_execute(script).await.unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "25006", "{script}: {error:?}");
+        client.batch_execute("ROLLBACK").await.unwrap();
+    }
+    assert_eq!(viewer.run_json(&["status"]), status);
+    sandbox.init_clone("alone", "SELECT 1").expect_error(&["serve", "--follow"], "usage");
 }

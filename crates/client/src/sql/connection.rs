@@ -200,9 +200,9 @@ impl Connection {
         self.transaction.as_mut().map_or(Ok(()), OpenTransaction::continue_without_lock)
     }
 
-    /// Returns whether the open transaction is `READ ONLY`.
+    /// Returns whether the open transaction is `READ ONLY`, or the whole connection is.
     pub fn is_read_only(&self) -> bool {
-        self.is_read_only
+        self.is_read_only || self.storage.get_options().is_sql_read_only
     }
 
     /// Returns whether a query can produce rows of a later snapshot before it fails for that reason.
@@ -419,7 +419,9 @@ impl Connection {
     /// `BEGIN` leaves the version check to the first statement that reads rows, because a driver
     /// that begins transactions by itself also sends `BEGIN` before `SET schema_version`.
     fn begin_at_any_version(&self, is_exclusive: bool) -> Result<OpenTransaction> {
-        let is_exclusive = is_exclusive && self.revision_rows.is_none();
+        let is_exclusive = is_exclusive
+            && self.revision_rows.is_none()
+            && !self.storage.get_options().is_sql_read_only;
         let mut transaction =
             OpenTransaction::begin(&self.storage, is_exclusive, self.get_interrupt_handle())?;
         if let Some((rows, _)) = &self.revision_rows {
@@ -514,7 +516,7 @@ impl Connection {
     }
 
     pub(super) fn require_writable(&self) -> Result<()> {
-        match (&self.revision_rows, self.is_read_only) {
+        match (&self.revision_rows, self.is_read_only()) {
             (None, false) => Ok(()),
             (None, true) => Err(Error::ReadOnlyTransaction),
             (Some(_), _) => Err(Error::refuse(ErrorCode::Usage, "a revision is read-only")),

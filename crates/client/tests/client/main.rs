@@ -16,6 +16,7 @@ mod daemon;
 mod deferred_edits;
 mod duplicates;
 mod equal_moves;
+mod feed;
 mod former_keys;
 mod garbage;
 mod key_updates;

@@ -10,8 +10,8 @@ use anabranch_table::{ChainHash, SchemaVersion};
 
 use super::{RemoteClient, Response, Result, Target};
 use crate::{
-    BranchLease, Change, CloneId, EntryBlock, ExpectedHistory, Migrations, RemoteError, Request,
-    Settlement, SyncReply, SyncRequest, UpgradeProgress, UpgradeState,
+    BranchLease, Change, CloneId, EntryBlock, ExpectedHistory, FeedPage, FeedRequest, Migrations,
+    RemoteError, Request, Settlement, SyncReply, SyncRequest, UpgradeProgress, UpgradeState,
 };
 
 /// The most commits that one request settles. Other pushes wait while the leader looks them up.
@@ -58,6 +58,11 @@ impl RemoteClient {
             return Err(RemoteError::new(ErrorCode::Corrupt, message));
         }
         Ok(entries)
+    }
+
+    /// Returns one page of the change feed of `branch`.
+    pub fn read_feed(&self, branch: &str, request: FeedRequest) -> Result<FeedPage> {
+        self.call_any_node(&Request::ReadFeed(self.create_path(branch)?, Box::new(request)))
     }
 
     /// Returns the branch at `version`, or at its newest version. Until the next such call, this

@@ -7,6 +7,7 @@
 mod administration;
 mod change;
 mod entries;
+mod feed;
 mod lazy;
 mod sync;
 
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::administration::*;
 pub use self::change::{Change, ExpectedHistory, Fence};
 pub use self::entries::EntryBlock;
+pub use self::feed::*;
 pub use self::lazy::*;
 pub use self::sync::*;
 
@@ -84,6 +86,8 @@ pub enum Request {
     /// Replies with the [`anabranch_history::TimelineRecords`] up to `entry`, for a non-empty prefix
     /// of `queries`. Any branch of the database may have the entry.
     ScanTimeline { path: BranchPath, entry: EntryReference, queries: Vec<TimelineQuery> },
+    /// Replies with a [`FeedPage`].
+    ReadFeed(BranchPath, Box<FeedRequest>),
 }
 
 impl Request {
@@ -113,6 +117,7 @@ impl Request {
             | Self::GetRoot { .. }
             | Self::GetPaths { .. }
             | Self::ScanTimeline { .. }
+            | Self::ReadFeed(..)
             | Self::Relay(_) => Role::Read,
             Self::Sync(..)
             | Self::FindMissingChunks { .. }

@@ -9,6 +9,7 @@ mod branches;
 mod changes;
 mod download;
 mod entry_cache;
+mod feed;
 mod fence;
 mod pages;
 mod sync;
@@ -26,6 +27,7 @@ use serde::Serialize;
 
 pub(crate) use self::branches::BranchHandler;
 pub(crate) use self::download::DownloadHandler;
+pub(crate) use self::feed::FeedHandler;
 use self::fence::create_fence;
 pub(crate) use self::pages::PageReader;
 use self::pages::{ChunkRequest, EntryRequest};
@@ -71,6 +73,7 @@ pub(crate) struct ClientService {
 #[derive(Clone)]
 pub(crate) struct Handlers {
     pub sync: Arc<SyncHandler>,
+    pub feed: Arc<FeedHandler>,
     pub pages: Arc<PageReader>,
     pub downloads: Arc<DownloadHandler>,
     pub uploads: Arc<UploadHandler>,
@@ -170,13 +173,14 @@ impl ClientService {
                 if role == Role::Admin && self.cluster.get_leadership().is_ok() {
                     tracing::info!(token_id, request = request.get_name(), "admin request");
                 }
-                self.dispatch_authorized(state, request, reservation).await
+                self.dispatch_authorized(token, state, request, reservation).await
             }
         }
     }
 
     async fn dispatch_authorized(
         &self,
+        token: TokenHash,
         state: Arc<State>,
         request: Request,
         reservation: Reservation,
@@ -191,6 +195,9 @@ impl ClientService {
             R::GetEntries { path, first, last } => {
                 let request = EntryRequest::new(&state, &path, first, last)?;
                 pages.reply_with_page(request).await
+            }
+            R::ReadFeed(path, request) => {
+                self.handlers.feed.reply_with_page(token, state, path, *request).await
             }
             R::GetBranch { path, version, oldest_version } => {
                 encode_result(downloads.lease_branch(state, path, version, oldest_version).await)

@@ -42,6 +42,7 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
         R::GetDatabaseStatus { database: database() },
         R::ListClones { database: database() },
         R::GetBackup { database: database() },
+        R::ReadFeed(path(), Box::default()),
         R::GetClusterStatus,
         R::GetNodeStatus,
         R::Relay(R::GetNodeStatus.to_record().into()),

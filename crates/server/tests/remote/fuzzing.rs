@@ -46,6 +46,7 @@ fn mutated_requests_neither_stop_nor_damage_any_node() {
             let request = mutate(&mut random, &request.to_record());
             let is_waiting = |request| match request {
                 Request::Sync(_, request) => request.pull.is_some_and(|pull| pull.should_wait),
+                Request::ReadFeed(_, request) => !request.max_wait.is_zero(),
                 _ => false,
             };
             if !Request::from_record(&request).is_ok_and(is_waiting) {

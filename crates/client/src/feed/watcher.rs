@@ -1,0 +1,253 @@
+//! Reads the feed one page at a time.
+
+use std::collections::{HashSet, VecDeque};
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_base::ErrorCode;
+use anabranch_history::{CommitId, RowDelta};
+use anabranch_protocol::{
+    Cursor, DatabaseId, FeedCommit, FeedCommitInfo, FeedPage, FeedRequest, FeedSelection,
+    RemoteClient,
+};
+use anabranch_table::{RowId, Schema, SchemaVersion};
+use anabranch_tree::Direction;
+
+use crate::connections::ConnectionCache;
+use crate::remote::open_client;
+use crate::storage::{CloneStorage, Workspace};
+use crate::{Error, Result, RowDifference};
+
+/// Where a [`Watcher`] starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum WatchStart {
+    /// With the commits that the clone lacks, so that nothing lies between its rows and the feed.
+    #[default]
+    Clone,
+    /// After the commits that the remote has acknowledged so far.
+    Now,
+    /// After this position. [`Cursor::default`] precedes the first commit.
+    After(Cursor),
+}
+
+impl FromStr for WatchStart {
+    type Err = Error;
+
+    /// Accepts `now`, `start` and a cursor.
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(match text {
+            "now" => Self::Now,
+            "start" => Self::After(Cursor::default()),
+            cursor => Self::After(cursor.parse()?),
+        })
+    }
+}
+
+/// The settings of [`crate::Repository::watch`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WatchOptions<'a> {
+    /// The remote, or else the default one.
+    pub remote: Option<&'a str>,
+    /// If set, only the commits that write or change this table are listed, with its changes.
+    pub table: Option<&'a str>,
+    /// The first commit.
+    pub start: WatchStart,
+}
+
+/// The branch and the table that are watched.
+struct FeedSource {
+    client: Arc<RemoteClient>,
+    branch_name: String,
+    database_id: Option<DatabaseId>,
+    table: Option<String>,
+}
+
+impl FeedSource {
+    fn read_page(&self, request: FeedRequest) -> Result<FeedPage> {
+        let request =
+            FeedRequest { database_id: self.database_id, table: self.table.clone(), ..request };
+        self.client.read_feed(&self.branch_name, request).map_err(|error| match error.get_code() {
+            ErrorCode::HistoryMismatch => Error::refuse_with_hint(
+                ErrorCode::HistoryMismatch,
+                format!("the cursor belongs to another history: {error}"),
+                "read the rows again from a new clone, and watch that clone without --since",
+            ),
+            _ => error.into(),
+        })
+    }
+}
+
+/// Returns each commit of a remote branch once, in the order of the remote's log.
+///
+/// After an error it continues from the same position. It holds no lock and no data of the clone.
+pub struct Watcher {
+    source: Arc<FeedSource>,
+    /// The position after the last commit that was returned or skipped.
+    cursor: Cursor,
+    /// The commits that were received and not yet returned, and the position after their page.
+    pending: VecDeque<FeedCommit>,
+    page_cursor: Cursor,
+    schema: Arc<Schema>,
+    /// The commits that the clone had pushed and not pulled at the start.
+    known_commits: HashSet<CommitId>,
+}
+
+/// A commit that the remote has acknowledged.
+pub struct WatchedCommit {
+    /// The commit, and the cursor that continues after it.
+    pub info: FeedCommitInfo,
+    /// The remote's version when it accepted the commit. The changes are of this version.
+    pub remote_schema_version: SchemaVersion,
+    /// The rows that the commit changed on the remote.
+    pub changes: Changes,
+}
+
+/// Yields the changes of one commit in order of table and key, and downloads those of a large commit
+/// as it reaches them. After an error it continues from the same row.
+#[derive(Clone)]
+pub struct Changes {
+    source: Arc<FeedSource>,
+    schema: Arc<Schema>,
+    cursor: Cursor,
+    received: std::vec::IntoIter<(RowId, RowDelta)>,
+    continuation: Option<RowId>,
+}
+
+/// Implements [`crate::Repository::watch`].
+pub(crate) fn start_watcher(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    options: WatchOptions,
+) -> Result<Watcher> {
+    let workspace = storage.load_workspace()?;
+    let remote = connections.get_remote_branch(&workspace, options.remote)?;
+    let (cursor, known_commits) = match options.start {
+        WatchStart::Clone => {
+            (Some(workspace.state.branch.published.into()), list_unpulled_commits(&workspace)?)
+        }
+        WatchStart::Now => (None, HashSet::new()),
+        WatchStart::After(cursor) => (Some(cursor), HashSet::new()),
+    };
+    let source = FeedSource {
+        // A client of its own, without the leader's address, spreads watchers over the nodes.
+        client: open_client(remote.client.get_url().clone(), storage.get_options(), None)?,
+        branch_name: remote.upstream.branch,
+        database_id: remote.database_id,
+        table: options.table.map(str::to_owned),
+    };
+    let page = source.read_page(FeedRequest { cursor, ..FeedRequest::default() })?;
+    let cursor = cursor.unwrap_or(page.cursor);
+    let mut watcher = Watcher {
+        source: Arc::new(source),
+        cursor,
+        pending: VecDeque::new(),
+        page_cursor: cursor,
+        schema: Arc::default(),
+        known_commits,
+    };
+    watcher.add_page(page);
+    Ok(watcher)
+}
+
+/// Returns the clone's own commits that the remote has acknowledged after the last pull.
+fn list_unpulled_commits(workspace: &Workspace) -> Result<HashSet<CommitId>> {
+    let (branch, mut ids) = (&workspace.state.branch, HashSet::new());
+    let (nodes, indexes) = (workspace.stores.get_nodes(), branch.published.index + 1..=u64::MAX);
+    for entry in workspace.get_head().read_entries(nodes, indexes, Direction::Forward)? {
+        let entry = entry?;
+        let positions = entry.first_position..branch.progress.pushed_position;
+        ids.extend(positions.zip(&entry.commits).map(|(_, accepted)| accepted.commit.id()));
+    }
+    Ok(ids)
+}
+
+impl Watcher {
+    /// Returns the next commit, or `None` if the remote has acknowledged none within `timeout`.
+    pub fn wait_for_commit(&mut self, timeout: Duration) -> Result<Option<WatchedCommit>> {
+        let (start_time, mut is_at_end) = (Instant::now(), false);
+        loop {
+            if let Some(FeedCommit { info, changes, continuation }) = self.pending.pop_front() {
+                self.cursor = info.cursor;
+                let changes = Changes {
+                    source: Arc::clone(&self.source),
+                    schema: Arc::clone(&self.schema),
+                    cursor: info.cursor,
+                    received: changes.into_iter(),
+                    continuation,
+                };
+                let remote_schema_version = self.schema.version;
+                return Ok(Some(WatchedCommit { info, remote_schema_version, changes }));
+            }
+            self.cursor = self.page_cursor;
+            let max_wait = timeout.saturating_sub(start_time.elapsed());
+            if is_at_end && max_wait.is_zero() {
+                return Ok(None);
+            }
+            let page = self.source.read_page(FeedRequest {
+                cursor: Some(self.cursor),
+                known_version: Some(self.schema.version),
+                max_wait,
+                ..FeedRequest::default()
+            })?;
+            is_at_end = page.is_at_end;
+            self.add_page(page);
+        }
+    }
+
+    /// Returns the position from which another watcher would return the same commits as this one.
+    /// With a table, it also moves past the commits that are not listed.
+    pub fn get_cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// Returns whether [`Self::wait_for_commit`] will return a commit without a request.
+    pub fn has_received_commit(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    fn add_page(&mut self, page: FeedPage) {
+        let commits = page.commits.into_iter();
+        self.pending.extend(commits.filter(|it| !self.known_commits.remove(&it.info.id)));
+        self.page_cursor = page.cursor;
+        if let Some(schema) = page.schema {
+            self.schema = schema;
+        }
+    }
+}
+
+impl Changes {
+    /// Returns whether all remaining changes have been downloaded.
+    pub fn is_received(&self) -> bool {
+        self.continuation.is_none()
+    }
+
+    fn read_next(&mut self) -> Result<Option<RowDifference>> {
+        loop {
+            if let Some((row, delta)) = self.received.next() {
+                let table = self.schema.require_table(row.table)?;
+                return RowDifference::new(self.schema.version, table, &row.key, delta).map(Some);
+            }
+            let Some(row) = self.continuation.clone() else { return Ok(None) };
+            let mut page = self.source.read_page(FeedRequest {
+                cursor: Some(self.cursor),
+                selection: FeedSelection::ChangesAfter(row),
+                known_version: Some(self.schema.version),
+                ..FeedRequest::default()
+            })?;
+            // A migration can give the table's name to another table in the meantime.
+            let commit = page.commits.pop().ok_or_else(|| {
+                Error::refuse(ErrorCode::SchemaVersion, "the watched table has been replaced")
+            })?;
+            (self.received, self.continuation) = (commit.changes.into_iter(), commit.continuation);
+        }
+    }
+}
+
+impl Iterator for Changes {
+    type Item = Result<RowDifference>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read_next().transpose()
+    }
+}

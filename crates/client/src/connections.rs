@@ -14,7 +14,8 @@ use crate::remote::{
 use crate::storage::{BranchState, CloneState, Stores, Upstream, Workspace};
 use crate::{Error, Options, Result};
 
-/// Copies of this handle share the clients. A function without it cannot reach the network.
+/// Copies of this handle share the clients. A function without it cannot reach the network,
+/// except by reading a chunk that a lazy clone lacks.
 #[derive(Clone)]
 pub(crate) struct ConnectionCache {
     options: Arc<Options>,
@@ -64,8 +65,24 @@ impl ConnectionCache {
         state: &CloneState,
         upstream: Upstream,
     ) -> Result<RemoteBranch> {
-        let config = state.remotes.get(&upstream.remote);
-        let config = config.ok_or_else(|| create_unknown_remote_error(&upstream.remote))?;
+        let client = self.get_client(state, &upstream.remote, Some(stores))?;
+        let database_id = state.remotes[&upstream.remote].database_id;
+        Ok(RemoteBranch { client, upstream, database_id, identity: None })
+    }
+
+    /// Returns the client of the default remote, for a clone without a shared store.
+    pub fn get_default_client(&self, state: &CloneState) -> Result<Arc<RemoteClient>> {
+        self.get_client(state, state.get_default_remote(), None)
+    }
+
+    fn get_client(
+        &self,
+        state: &CloneState,
+        remote: &str,
+        stores: Option<&Stores>,
+    ) -> Result<Arc<RemoteClient>> {
+        let config =
+            state.remotes.get(remote).ok_or_else(|| create_unknown_remote_error(remote))?;
         let mut clients = self.clients.lock();
         let client = match clients.get(&config.url) {
             Some(client) => Arc::clone(client),
@@ -73,12 +90,12 @@ impl ConnectionCache {
                 let url: RemoteUrl = config.url.parse()?;
                 // An address that the URL does not list may belong to another cluster by now.
                 let hint = config.leader_hint.clone().filter(|it| url.get_addresses().contains(it));
-                let hint = read_leader_hint(stores, &url).or(hint);
+                let hint = stores.and_then(|stores| read_leader_hint(stores, &url)).or(hint);
                 open_client(url, &self.options, hint)?
             }
         };
         clients.insert(config.url.clone(), Arc::clone(&client));
-        Ok(RemoteBranch { client, upstream, database_id: config.database_id, identity: None })
+        Ok(client)
     }
 
     /// Returns the branches of the remotes that the clone has used and that answer.

@@ -289,7 +289,7 @@ impl Error {
             | Self::Serialization(_) => ErrorCode::Conflict,
             Self::FailedTransaction | Self::ReadOnlyTransaction => ErrorCode::Sql,
             Self::InDoubt(cause) => match cause.get_code() {
-                ErrorCode::Unavailable => ErrorCode::Unavailable,
+                ErrorCode::Unavailable | ErrorCode::NotCached => ErrorCode::Unavailable,
                 _ => ErrorCode::InDoubt,
             },
             Self::AfterResolution { cause, .. } => cause.get_code(),
@@ -350,6 +350,8 @@ impl Error {
                 "free disk space or run `anabranch gc`, then repeat the command"
             }
             (_, ErrorCode::Unavailable) => "repeat the command; no commit is ever applied twice",
+            (_, ErrorCode::NotCached) => "repeat the command when the remote is reachable",
+            (_, ErrorCode::RootExpired) => "run `anabranch sync`, then repeat the command",
             (_, ErrorCode::Unauthorized) => {
                 "check the token and the certificate authority: ANABRANCH_TOKEN and \
                  ANABRANCH_CA_FILE override ~/.config/anabranch/credentials.toml"

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anabranch_mirror::ReplyFilter;
 use anabranch_protocol::{ClientOptions, Credentials, RemoteClient, RemoteError, RemoteUrl};
 use anabranch_store::{BulkPriority, DEFAULT_LEASE_TIMEOUT, FileSystem, OsFileSystem};
 
@@ -45,6 +46,8 @@ pub struct Options {
     pub lock_timeout: Duration,
     /// The memory that a migration or an import may use, in bytes, including the node cache.
     pub memory_limit: Option<usize>,
+    /// The disk space for the data that a lazy clone has fetched, in bytes.
+    pub cache_size: u64,
     /// The number of threads that a migration or an import may use.
     pub thread_count: Option<usize>,
     /// The priority of bulk work. By default a migration has a low one, which keeps the commits and
@@ -63,6 +66,8 @@ pub struct Options {
     pub lease_timeout: Duration,
     /// The file system. Tests substitute one that simulates crashes.
     pub file_system: Arc<dyn FileSystem>,
+    /// Sees the replies to a lazy clone's fetches. Tests substitute one that injects faults.
+    pub reply_filter: Option<ReplyFilter>,
     /// Returns the time of commits, in microseconds since the Unix epoch.
     pub clock: Arc<dyn Fn() -> i64 + Send + Sync>,
 }
@@ -77,6 +82,7 @@ impl Default for Options {
             silence_timeout: None,
             lock_timeout: Duration::from_secs(60),
             memory_limit: None,
+            cache_size: 256 << 20,
             thread_count: None,
             priority: None,
             is_sql_read_only: false,
@@ -85,6 +91,7 @@ impl Default for Options {
             garbage_collector: GarbageCollector::default(),
             lease_timeout: DEFAULT_LEASE_TIMEOUT,
             file_system: Arc::new(OsFileSystem),
+            reply_filter: None,
             clock: Arc::new(read_system_clock),
         }
     }

@@ -1,5 +1,6 @@
 //! The public handle to a clone. It holds no logic: each method calls one function of the module
-//! that owns the operation, with the parts of the handle that the operation needs.
+//! that owns the operation, with the parts of the handle that the operation needs. Each that can read
+//! rows or history runs in `check_fetches`.
 
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
@@ -118,29 +119,30 @@ impl Repository {
 
     /// Returns whether an operation of this handle, or of a clone of it, has changed the clone.
     pub fn has_written(&self) -> bool {
-        self.storage.get_cache().has_written.load(Ordering::Relaxed)
+        self.storage.get_cache().write_count.load(Ordering::Relaxed) > 0
     }
 
     /// Returns the state of the clone.
     ///
     /// After a write of this clone, the root hash takes time that follows the number of buffered edits.
     pub fn get_status(&self) -> Result<Status> {
-        status::get_status(&*self.storage.load_workspace()?)
+        self.storage.check_fetches(|| status::get_status(&*self.storage.load_workspace()?))
     }
 
     /// Like [`Repository::get_status`], without the root hash and its cost.
     pub fn get_status_without_root(&self) -> Result<Status<()>> {
-        status::build_status(&*self.storage.load_workspace()?, ())
+        self.storage.check_fetches(|| status::build_status(&*self.storage.load_workspace()?, ()))
     }
 
     /// Returns a connection to the working set.
     pub fn connect_sql(&self) -> Result<Connection> {
-        sql::connect_sql(&self.storage, &self.connections)
+        self.storage.check_fetches(|| sql::connect_sql(&self.storage, &self.connections))
     }
 
     /// Returns a read-only connection to the rows of `revision`.
     pub fn connect_sql_at(&self, revision: &str) -> Result<Connection> {
-        sql::connect_sql_at(&self.storage, &self.connections, revision)
+        self.storage
+            .check_fetches(|| sql::connect_sql_at(&self.storage, &self.connections, revision))
     }
 
     /// Returns the directory inside the clone that has its files.
@@ -154,12 +156,12 @@ impl Repository {
         &self,
         edit: impl FnOnce(&BulkContext, &mut Transaction) -> Result<T>,
     ) -> Result<T> {
-        sql::edit_rows(&self.storage, edit)
+        self.storage.check_fetches(|| sql::edit_rows(&self.storage, edit))
     }
 
     /// Commits all uncommitted changes. Returns `None`, and makes no commit, if there are none.
     pub fn commit(&self, message: &str) -> Result<Option<CommitId>> {
-        commit::commit_changes(&self.storage, message)
+        self.storage.check_fetches(|| commit::commit_changes(&self.storage, message))
     }
 
     /// Inserts all rows of `input` into `table` as uncommitted changes, or none of them.
@@ -183,17 +185,19 @@ impl Repository {
         output: impl Write,
         format: Format,
     ) -> Result<u64> {
-        let (nodes, snapshot) = self.read_snapshot(revision)?;
-        if let Some(table) = snapshot.schema.find_table(table).filter(|_| revision.is_some()) {
-            anabranch_sql::require_synced_table(table)?;
-        }
-        Ok(anabranch_transfer::export_rows(&nodes, &snapshot, table, output, format)?)
+        self.storage.check_fetches(|| {
+            let (nodes, snapshot) = self.read_snapshot(revision)?;
+            if let Some(table) = snapshot.schema.find_table(table).filter(|_| revision.is_some()) {
+                anabranch_sql::require_synced_table(table)?;
+            }
+            Ok(anabranch_transfer::export_rows(&nodes, &snapshot, table, output, format)?)
+        })
     }
 
     /// Imports the SQLite database at `path` into a clone at schema version 0. Its schema becomes
     /// migration 1 and its rows become uncommitted changes, in one atomic step.
     pub fn import_sqlite(&self, path: &Path) -> Result<SqliteImportReport> {
-        transfer::import_sqlite(&self.storage, path)
+        self.storage.check_fetches(|| transfer::import_sqlite(&self.storage, path))
     }
 
     /// Returns the rows at `revision`, or the working set without one.
@@ -201,7 +205,7 @@ impl Repository {
         &self,
         revision: Option<&str>,
     ) -> Result<(anabranch_tree::NodeStore, Snapshot)> {
-        revisions::read_snapshot(&self.create_read_view()?, revision)
+        self.storage.check_fetches(|| revisions::read_snapshot(&self.create_read_view()?, revision))
     }
 
     /// Returns the commits of `revision`, or of the current branch, newest first. History that the
@@ -210,7 +214,10 @@ impl Repository {
         &self,
         revision: Option<&str>,
     ) -> Result<impl Iterator<Item = Result<CommitInfo>> + use<>> {
-        revisions::read_log(&self.create_read_view()?, revision)
+        let items = self
+            .storage
+            .check_fetches(|| revisions::read_log(&self.create_read_view()?, revision))?;
+        Ok(self.storage.check_each_fetch(items))
     }
 
     /// Returns the writes to one row in the commits of `revision` or of the current branch, newest
@@ -224,7 +231,10 @@ impl Repository {
         table: &str,
         key: &[impl AsRef<str>],
     ) -> Result<Box<dyn Iterator<Item = Result<RowRevision>>>> {
-        revisions::read_row_history(&self.create_read_view()?, revision, table, key)
+        let items = self.storage.check_fetches(|| {
+            revisions::read_row_history(&self.create_read_view()?, revision, table, key)
+        })?;
+        Ok(Box::new(self.storage.check_each_fetch(items)))
     }
 
     /// Lists the rows that differ from `from` (by default `HEAD`) to `to` (by default the working
@@ -247,22 +257,27 @@ impl Repository {
         to: Option<&str>,
         table: Option<&str>,
     ) -> Result<impl Iterator<Item = Result<RowDifference>> + use<>> {
-        revisions::read_diff(&self.create_read_view()?, from, to, table)
+        let items = self
+            .storage
+            .check_fetches(|| revisions::read_diff(&self.create_read_view()?, from, to, table))?;
+        Ok(self.storage.check_each_fetch(items))
     }
 
     /// Returns the last commit of `revision`. For a branch, its `id` names the branch's merged rows.
     pub fn describe_commit(&self, revision: &str) -> Result<CommitInfo> {
-        revisions::describe_commit(&self.create_read_view()?, revision)
+        self.storage
+            .check_fetches(|| revisions::describe_commit(&self.create_read_view()?, revision))
     }
 
     /// Like [`Self::describe_commit`], and lists the commit's writes as its author made them.
     pub fn show(&self, revision: &str, visit: Visitor) -> Result<CommitInfo> {
-        revisions::show_commit(&self.create_read_view()?, revision, visit)
+        self.storage
+            .check_fetches(|| revisions::show_commit(&self.create_read_view()?, revision, visit))
     }
 
     /// Returns the local branches, ordered by name.
     pub fn list_branches(&self) -> Result<Vec<BranchInfo>> {
-        revisions::list_branches(&*self.storage.load_workspace()?)
+        self.storage.check_fetches(|| revisions::list_branches(&*self.storage.load_workspace()?))
     }
 
     /// Creates a branch at `revision`, or at `HEAD`, and makes it current if `should_switch`.
@@ -272,24 +287,37 @@ impl Repository {
         revision: Option<&str>,
         should_switch: bool,
     ) -> Result<()> {
-        revisions::create_branch(&self.storage, &self.connections, name, revision, should_switch)
+        self.storage.check_fetches(|| {
+            revisions::create_branch(
+                &self.storage,
+                &self.connections,
+                name,
+                revision,
+                should_switch,
+            )
+        })
     }
 
     /// Deletes a local branch. Unless `is_forced`, the remote or the current branch must have all
     /// of its commits.
     pub fn delete_branch(&self, name: &str, is_forced: bool) -> Result<()> {
-        revisions::delete_branch(&self.storage, &self.connections, name, is_forced)
+        self.storage.check_fetches(|| {
+            revisions::delete_branch(&self.storage, &self.connections, name, is_forced)
+        })
     }
 
     /// Makes `name` the current branch. If only the remote has it, a local branch is created.
     pub fn switch_branch(&self, name: &str) -> Result<()> {
-        revisions::switch_branch(&self.storage, &self.connections, name)
+        self.storage
+            .check_fetches(|| revisions::switch_branch(&self.storage, &self.connections, name))
     }
 
     /// Moves the current branch to `revision`. The schema version does not change. Commits in doubt
     /// are settled with the remote first, so that none can be applied twice.
     pub fn reset(&self, revision: &str, mode: ResetMode) -> Result<()> {
-        revisions::reset_branch(&self.storage, &self.connections, revision, mode)
+        self.storage.check_fetches(|| {
+            revisions::reset_branch(&self.storage, &self.connections, revision, mode)
+        })
     }
 
     /// Makes a commit that undoes the last commit of `revision`. The rows become those of a
@@ -300,18 +328,21 @@ impl Repository {
 
     /// Like [`Self::revert`], and also lists the writes that it skips because they are not in effect.
     pub fn revert_with_report(&self, revision: &str) -> Result<revisions::RevertReport> {
-        revisions::revert_commit(&self.storage, &self.connections, revision)
+        self.storage
+            .check_fetches(|| revisions::revert_commit(&self.storage, &self.connections, revision))
     }
 
     /// Merges the commits of `revision` into the current branch. They may have been written at
     /// older schema versions, but `revision` must not be at a newer one.
     pub fn merge(&self, revision: &str, policy: ConflictPolicy) -> Result<MergeReport> {
-        merging::merge_revision(&self.storage, &self.connections, revision, policy)
+        self.storage.check_fetches(|| {
+            merging::merge_revision(&self.storage, &self.connections, revision, policy)
+        })
     }
 
     /// Returns the conflicts of the stopped merge, or nothing if there is none.
     pub fn list_conflicts(&self) -> Result<Vec<ConflictReport>> {
-        merging::list_conflicts(&*self.storage.load_workspace()?)
+        self.storage.check_fetches(|| merging::list_conflicts(&*self.storage.load_workspace()?))
     }
 
     /// Resolves listed conflicts with the rows of `side`: all of them, those of `table`, or those of
@@ -323,24 +354,27 @@ impl Repository {
         table: Option<&str>,
         keys: &[String],
     ) -> Result<ResolveReport> {
-        merging::resolve_conflicts(&self.storage, &self.connections, side, table, keys)
+        self.storage.check_fetches(|| {
+            merging::resolve_conflicts(&self.storage, &self.connections, side, table, keys)
+        })
     }
 
     /// Resolves conflicts with the rows that `sql` writes. It runs at the conflicts' schema version
     /// on the merged rows, where a conflicting cell has the remote's value in a pull and the
     /// current branch's value in a merge.
     pub fn resolve_with_sql(&self, sql: &str) -> Result<ResolveReport> {
-        merging::resolve_with_sql(&self.storage, &self.connections, sql)
+        self.storage
+            .check_fetches(|| merging::resolve_with_sql(&self.storage, &self.connections, sql))
     }
 
     /// Forgets the stopped merge and the resolutions made so far. Returns whether there was one.
     pub fn abort_merge(&self) -> Result<bool> {
-        merging::abort_merge(&self.storage)
+        self.storage.check_fetches(|| merging::abort_merge(&self.storage))
     }
 
     /// Adds a remote. Nothing is sent until the first push or pull.
     pub fn add_remote(&self, name: &str, url: &str) -> Result<()> {
-        remote::add_remote(&self.storage, name, url)
+        self.storage.check_fetches(|| remote::add_remote(&self.storage, name, url))
     }
 
     /// Changes the address of a remote that still serves the same database.
@@ -366,7 +400,8 @@ impl Repository {
     /// Pushes the unacknowledged commits, and then pulls everything that the remote acknowledged
     /// before this call. A refused push ends the call.
     pub fn sync(&self, remote: Option<&str>, policy: ConflictPolicy) -> Result<SyncReport> {
-        sync::sync_branch(&self.storage, &self.connections, remote, policy)
+        self.storage
+            .check_fetches(|| sync::sync_branch(&self.storage, &self.connections, remote, policy))
     }
 
     /// Like [`Repository::sync`], and first applies the migrations that the remote has published.
@@ -385,19 +420,27 @@ impl Repository {
         report: &crate::ScriptReport,
         policy: ConflictPolicy,
     ) -> Result<SyncReport> {
-        sync::sync_script(&self.storage, &self.connections, report.branch_name.as_deref(), policy)
+        self.storage.check_fetches(|| {
+            sync::sync_script(
+                &self.storage,
+                &self.connections,
+                report.branch_name.as_deref(),
+                policy,
+            )
+        })
     }
 
     /// Pushes the unacknowledged commits. What the clone reads does not change.
     pub fn push(&self, options: PushOptions) -> Result<SyncReport> {
-        sync::push_branch(&self.storage, &self.connections, options)
+        self.storage.check_fetches(|| sync::push_branch(&self.storage, &self.connections, options))
     }
 
     /// Merges everything that the remote acknowledged before this call with the clone's own
     /// commits and uncommitted changes. A clone on an older schema version pulls up to the upgrade
     /// and then gets a version error.
     pub fn pull(&self, remote: Option<&str>, policy: ConflictPolicy) -> Result<SyncReport> {
-        sync::pull_branch(&self.storage, &self.connections, remote, policy)
+        self.storage
+            .check_fetches(|| sync::pull_branch(&self.storage, &self.connections, remote, policy))
     }
 
     /// Like [`Repository::pull`]. If that brings no commit, it waits up to `timeout` for one, and pulls again.
@@ -430,7 +473,13 @@ impl Repository {
 
     /// Brings the store up to date with the remote. What the clone reads does not change.
     pub fn fetch(&self, remote: Option<&str>) -> Result<SyncReport> {
-        sync::fetch_entries(&self.storage, &self.connections, remote)
+        self.storage.check_fetches(|| sync::fetch_entries(&self.storage, &self.connections, remote))
+    }
+
+    /// Turns a lazy clone into a full one. What it reads does not change, but a stopped merge is forgotten.
+    #[doc(hidden)]
+    pub fn fetch_complete(&self) -> Result<SyncReport> {
+        maintenance::complete_clone(&self.storage, &self.connections)
     }
 
     /// Applies entries to the store as the remote accepts them, until `should_stop` is set, which
@@ -449,14 +498,17 @@ impl Repository {
         source: MigrationSource,
         target: Option<SchemaVersion>,
     ) -> Result<MigrateReport> {
-        upgrade::migrate_clone(&self.storage, &self.connections, source, target)
+        self.storage.check_fetches(|| {
+            upgrade::migrate_clone(&self.storage, &self.connections, source, target)
+        })
     }
 
     /// Builds the next version in the store without switching to it, so that a later
     /// [`Repository::migrate`] of any clone of the store is quick. From the remote, that is the next
     /// published version or else the staged one. Returns the version, if there is a next one.
     pub fn prepare_migration(&self, source: MigrationSource) -> Result<Option<SchemaVersion>> {
-        upgrade::prepare_migration(&self.storage, &self.connections, source)
+        self.storage
+            .check_fetches(|| upgrade::prepare_migration(&self.storage, &self.connections, source))
     }
 
     /// Checks that `files` compile, are deterministic, and agree with the chains of the clone and
@@ -466,18 +518,21 @@ impl Repository {
         files: &[MigrationFile],
         should_run: bool,
     ) -> Result<Vec<CheckedMigration>> {
-        upgrade::check_migrations(&self.storage, &self.connections, files, should_run)
+        self.storage.check_fetches(|| {
+            upgrade::check_migrations(&self.storage, &self.connections, files, should_run)
+        })
     }
 
     /// Returns the applied migrations and the progress of a pending one.
     pub fn get_migration_status(&self) -> Result<MigrationStatus> {
-        upgrade::get_migration_status(&*self.storage.load_workspace()?)
+        self.storage
+            .check_fetches(|| upgrade::get_migration_status(&*self.storage.load_workspace()?))
     }
 
     /// Stops a running or interrupted migration, or else undoes the clone's newest migration if the
     /// remote does not have it.
     pub fn abort_migration(&self) -> Result<AbortReport> {
-        upgrade::abort_migration(&self.storage, &self.connections)
+        self.storage.check_fetches(|| upgrade::abort_migration(&self.storage, &self.connections))
     }
 
     /// Checks the hash of every chunk in the clone's stores, and every row, index and constraint of

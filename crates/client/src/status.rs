@@ -1,4 +1,5 @@
-//! A summary of the clone, computed without the network.
+//! A summary of the clone, computed without the network. Only the root hash of a lazy clone's own
+//! work can need it.
 
 use std::path::PathBuf;
 
@@ -39,6 +40,8 @@ pub struct Status<H = RootHash> {
     pub migrating_to: Option<SchemaVersion>,
     /// The shared store, if the clone uses one.
     pub store_directory: Option<PathBuf>,
+    /// Whether the clone fetches rows when it reads them.
+    pub is_lazy: bool,
 }
 
 /// Implements [`crate::Repository::get_status`].
@@ -78,5 +81,6 @@ pub(crate) fn build_status<H>(workspace: &Workspace, root_hash: H) -> Result<Sta
         claim_in_doubt,
         migrating_to: state.migration.as_ref().map(|marker| marker.version),
         store_directory: state.store_directory.clone(),
+        is_lazy: state.mode.is_lazy,
     })
 }

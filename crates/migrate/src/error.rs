@@ -17,6 +17,9 @@ pub type Result<T, E = MigrateError> = std::result::Result<T, E>;
 /// The number of failures that the message of [`MigrateError::RowsRejected`] lists.
 const DISPLAYED_FAILURE_COUNT: usize = 50;
 
+/// The most input rows of a step that is computed over a store which fetches them.
+pub(crate) const MAX_FETCHED_ROW_COUNT: u64 = 100_000;
+
 /// Rows that a migration cannot transform.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowFailure {
@@ -103,6 +106,16 @@ pub enum MigrateError {
         /// The compilation error.
         cause: String,
     },
+    /// A step would have to be computed from more rows than a lazy clone fetches for that.
+    #[error(
+        "this lazy clone would have to fetch {row_count} rows to compute the step \"{step}\", but the limit is {MAX_FETCHED_ROW_COUNT}"
+    )]
+    TooManyFetchedRows {
+        /// The description of the step.
+        step: String,
+        /// The number of rows in the tables that it reads.
+        row_count: u64,
+    },
     /// A migration file or its directory breaks the naming or encoding rules.
     #[error("{}: {reason}", path.display())]
     InvalidFile {
@@ -152,7 +165,7 @@ impl MigrateError {
             Self::VersionMismatch { .. } | Self::ChainMismatch { .. } => ErrorCode::SchemaVersion,
             Self::OutdatedRun(_) => ErrorCode::UnsupportedFormat,
             Self::InvalidFile { .. } => ErrorCode::InvalidInput,
-            Self::TooLarge { .. } => ErrorCode::Limit,
+            Self::TooLarge { .. } | Self::TooManyFetchedRows { .. } => ErrorCode::Limit,
             Self::Io { source, .. } if source.kind() == std::io::ErrorKind::NotFound => {
                 ErrorCode::NotFound
             }
@@ -179,6 +192,9 @@ impl MigrateError {
             Self::TooLarge { .. } => {
                 Some("split the file, or load the rows with `anabranch import`")
             }
+            Self::TooManyFetchedRows { .. } => Some(
+                "run `anabranch fetch --complete` to download all data, then repeat the command",
+            ),
             Self::RowsRejected { .. } => Some(
                 "correct the rows with an ordinary commit (or pull one), or resolve what \
                  `anabranch conflicts` lists, then repeat the command; a REKEY accepts duplicates with ON DUPLICATE KEEP or COLLAPSE",

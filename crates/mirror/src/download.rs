@@ -94,6 +94,10 @@ impl Downloader<'_> {
 
     /// Copies everything below `roots`. The store is known to hold all of `complete_roots`.
     pub fn download_chunks(&self, roots: &[ChunkHash], complete_roots: &[ChunkHash]) -> Result<()> {
+        // A lazy clone fetches them when it reads them.
+        if self.store.lazy_source.is_some() {
+            return Ok(());
+        }
         let report =
             |report: &CopyReport| self.store.report_progress("downloading", report.copied_bytes, 0);
         let options = CopyOptions {

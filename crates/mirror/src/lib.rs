@@ -15,6 +15,7 @@ mod catalog;
 mod daemon;
 mod download;
 mod error;
+mod lazy;
 mod lock;
 mod mirrors;
 mod progress;
@@ -33,6 +34,7 @@ pub use catalog::{
 pub use daemon::FetchDaemon;
 pub use download::{Downloader, MAX_GAP_COMMIT_COUNT};
 pub use error::{MirrorError, Result};
+pub use lazy::{Connector, FailureLog, FetchingStore, LazySource, Operation, ReplyFilter};
 pub use mirrors::{Mirrors, PreparedPull};
 pub use progress::{Progress, ProgressCallback};
 pub use range::{MissingHistory, VersionRange};

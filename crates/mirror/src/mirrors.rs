@@ -111,6 +111,9 @@ impl Mirrors {
 
     /// Returns a mirror of `range` with everything that was acknowledged before the call.
     pub fn fetch_mirror(&self, range: VersionRange) -> Result<(Mirror, SyncReply)> {
+        if let Some(source) = &self.get_store().lazy_source {
+            return self.fetch_root(source, range);
+        }
         let mut stored = self.catalog.find_start(range)?;
         let is_from_sibling = stored.is_none();
         if is_from_sibling {
@@ -159,6 +162,9 @@ impl Mirrors {
     /// the store has the results of the migrations in between, because copying is cheaper.
     pub fn fetch_version(&self, version: SchemaVersion) -> Result<Mirror> {
         let range = VersionRange::from_version(version);
+        if let Some(source) = &self.get_store().lazy_source {
+            return Ok(self.fetch_root(source, range)?.0);
+        }
         let Some(start) = self.catalog.find_start(range)? else {
             return self.download_mirror(range);
         };
@@ -331,6 +337,9 @@ impl Mirrors {
     ) -> Result<Mirror> {
         let oldest = missing.oldest_version.unwrap_or(version).min(version);
         let range = VersionRange { oldest, newest: version };
+        if let Some(source) = &self.get_store().lazy_source {
+            return self.fetch_root_at(source, entry, range);
+        }
         if let Some(stored) = self.catalog.read_mirror(range)?
             && stored.get_last_index() >= entry.index
         {

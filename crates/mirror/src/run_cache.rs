@@ -212,7 +212,16 @@ impl<'a> RunCache<'a> {
         input: &Snapshot,
         complete_roots: &[ChunkHash],
     ) -> Result<CachedRun> {
-        if !is_large(input) {
+        if let Some(source) = &self.store.lazy_source {
+            let mut cached = source.find_run(self.store, self.plan)?;
+            if cached.is_none() && is_large(input) && !self.plan.describe_steps().is_empty() {
+                cached = source.fetch_run(self.store, self.plan)?;
+            }
+            if let Some(cached) = cached {
+                return Ok(cached);
+            }
+        }
+        if !is_large(input) || self.store.lazy_source.is_some() {
             return Ok(CachedRun { run: self.plan.run(history.get_context(), input)?, pin: None });
         }
         let chain_hash = &self.plan.schema().chain_hash;

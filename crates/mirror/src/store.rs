@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anabranch_history::History;
 use anabranch_store::DiskStore;
 
-use crate::{Progress, ProgressCallback, Warning, WarningCallback};
+use crate::{LazySource, Progress, ProgressCallback, Warning, WarningCallback};
 
 const SCRATCH_DIRECTORY: &str = "scratch";
 
@@ -19,6 +19,8 @@ pub struct MirrorStore {
     pub history: History,
     /// Another store of this host. A chunk that it has is copied from there and not downloaded.
     pub local_source: Option<Arc<DiskStore>>,
+    /// Present if the store belongs to a lazy clone. `history` then also reads the remote's chunks.
+    pub lazy_source: Option<Arc<LazySource>>,
     /// Receives progress reports.
     pub progress: Option<ProgressCallback>,
     /// Receives warnings.

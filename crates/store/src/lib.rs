@@ -5,6 +5,7 @@
 //! mutable record that names a client's root chunks. All file access goes through [`FileSystem`],
 //! so that tests can inject crashes. `docs/storage-format.md` specifies the bytes.
 
+mod cache;
 mod chunk;
 mod chunk_store;
 mod copy;
@@ -19,6 +20,7 @@ mod memory;
 mod packed;
 mod state_file;
 
+pub use cache::ChunkCache;
 pub use chunk::{Chunk, ChunkHash, MAX_CHUNK_LENGTH};
 pub use chunk_store::ChunkStore;
 pub use copy::{ChunkFetcher, CopyOptions, CopyReport, copy_missing_chunks};

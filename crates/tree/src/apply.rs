@@ -152,6 +152,7 @@ impl Chunker {
         bounds: Bounds<'_>,
         edits: &[Edit],
     ) -> Result<()> {
+        tree.fetch_keys(self.nodes(), edits.iter().map(|edit| &edit.key))?;
         match tree.load_root(self.nodes())? {
             Some(root) => self.push_edited_node(&root, bounds, edits),
             None => edits.iter().try_for_each(|edit| self.push_edit(edit)),

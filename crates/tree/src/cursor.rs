@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::error::Result;
+use crate::fetch::ReadAhead;
 use crate::node::Node;
 use crate::node_store::{CachePolicy, NodeStore};
 use crate::tree::{KeyRange, Tree};
@@ -124,7 +125,7 @@ impl Cursor {
         let Some(index) = self.advance()? else { return Ok(None) };
         let leaf = self.get_leaf();
         if leaf.get_inline_value(index).is_none() {
-            let value = self.nodes.load_value(leaf, index, self.get_cache_policy());
+            let value = self.load_long_value(index);
             self.value = value.inspect_err(|_| self.mark_failed())?;
             self.loaded_node_count += 1;
         }
@@ -143,8 +144,44 @@ impl Cursor {
         let Some(index) = self.advance()? else { return Ok(None) };
         let leaf = self.get_leaf();
         let key = leaf.share_slice(leaf.get_key(index));
-        let value = self.nodes.load_value(leaf, index, self.get_cache_policy());
-        Ok(Some((key, value.inspect_err(|_| self.mark_failed())?)))
+        if let Some(value) = leaf.get_inline_value(index) {
+            return Ok(Some((key, leaf.share_slice(value))));
+        }
+        let value = self.load_long_value(index).inspect_err(|_| self.mark_failed())?;
+        self.loaded_node_count += 1;
+        Ok(Some((key, value)))
+    }
+
+    /// Returns the out-of-line value of entry `index` of the current leaf.
+    fn load_long_value(&self, index: usize) -> Result<Bytes> {
+        self.fetch_next_children(self.path.len() - 1, index)?;
+        self.nodes.load_value(self.get_leaf(), index, self.get_cache_policy())
+    }
+
+    /// Fetches the target of entry `index` at `depth`, with a read-ahead, if the store lacks it.
+    #[inline]
+    fn fetch_next_children(&self, depth: usize, index: usize) -> Result<()> {
+        if self.nodes.get_fetcher().is_none() {
+            return Ok(());
+        }
+        let later = self.path[..=depth].iter().rev().map(|it| (&*it.node, it.remaining.clone()));
+        self.nodes.fetch_next_children(
+            (&self.path[depth].node, index),
+            later,
+            &self.get_read_ahead().1,
+        )
+    }
+
+    /// Returns the bound at which the scan begins, and what it reads from there.
+    fn get_read_ahead(&self) -> (Option<&[u8]>, ReadAhead<'_>) {
+        let [start, end] = [&self.start, &self.end].map(|bound| match bound {
+            Bound::Included(key) | Bound::Excluded(key) => Some(key.as_slice()),
+            Bound::Unbounded => None,
+        });
+        let Self { direction, loaded_node_count, .. } = *self;
+        let (start_key, end_key) =
+            if direction == Direction::Forward { (start, end) } else { (end, start) };
+        (start_key, ReadAhead { direction, loaded_node_count, end_key })
     }
 
     /// Converts the cursor to an iterator over [`Cursor::next_shared`].
@@ -233,6 +270,10 @@ impl Cursor {
     fn advance_leaf(&mut self) -> Result<Option<usize>> {
         let mut depth = self.path.len().saturating_sub(1);
         if !std::mem::replace(&mut self.is_started, true) {
+            if self.nodes.get_fetcher().is_some() {
+                let (start_key, read_ahead) = self.get_read_ahead();
+                self.tree.fetch_scan_start(&self.nodes, start_key, &read_ahead)?;
+            }
             let root = match self.path.first() {
                 Some(frame) => Some(frame.node.clone()),
                 None => self.tree.load_root(&self.nodes)?,
@@ -264,6 +305,7 @@ impl Cursor {
                     ((start && is_last_taken, end), (start, false))
                 }
             };
+            self.fetch_next_children(depth, index)?;
             let mut link = frame.node.get_link(index);
             let previous_child = self.path.get(depth + 1).map(|frame| &frame.node);
             link.node =

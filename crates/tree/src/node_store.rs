@@ -15,6 +15,7 @@ use bytes::Bytes;
 use crate::batch::map_batch;
 use crate::cache::Cache;
 use crate::error::{Result, TreeError};
+use crate::fetch::PathFetcher;
 use crate::layered::{DeltaScope, LayeredTree, NewChunk, StoredChunk, collect_new_chunks};
 use crate::node::{Children, Link, Node, VALUE_LEVEL};
 use crate::tree::Tree;
@@ -67,6 +68,7 @@ pub struct NodeStore {
     id: u64,
     is_write_through: bool,
     delta_scope: Option<DeltaScope>,
+    fetcher: Option<Arc<dyn PathFetcher>>,
 }
 
 impl NodeStore {
@@ -82,15 +84,26 @@ impl NodeStore {
         Self::from_parts(chunks, Arc::new(caches))
     }
 
-    /// Returns a node store over `chunks` that shares this one's cache.
+    /// Returns a node store over `chunks` that shares this one's cache and its fetcher.
     pub fn with_chunk_store(&self, chunks: Arc<dyn ChunkStore>) -> Self {
-        Self::from_parts(chunks, self.cache.clone())
+        Self::from_parts(chunks, self.cache.clone()).with_fetcher(self.fetcher.clone())
+    }
+
+    /// Returns this handle with the source of the nodes that its chunk store lacks.
+    pub fn with_fetcher(self, fetcher: Option<Arc<dyn PathFetcher>>) -> Self {
+        Self { fetcher, ..self }
+    }
+
+    /// Returns the source of the nodes that the chunk store lacks.
+    #[inline]
+    pub fn get_fetcher(&self) -> Option<&Arc<dyn PathFetcher>> {
+        self.fetcher.as_ref()
     }
 
     fn from_parts(chunks: Arc<dyn ChunkStore>, cache: Arc<Caches>) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        Self { chunks, cache, id, is_write_through: false, delta_scope: None }
+        Self { chunks, cache, id, is_write_through: false, delta_scope: None, fetcher: None }
     }
 
     /// Returns a handle for edits whose results supersede their inputs and will be persisted.
@@ -214,6 +227,14 @@ impl NodeStore {
         &self.cache.deltas
     }
 
+    pub(crate) fn find_cached_node(&self, hash: &ChunkHash) -> Option<Arc<Node>> {
+        self.cache.nodes.get(hash)
+    }
+
+    pub(crate) fn cache_node(&self, node: Arc<Node>) {
+        self.cache.nodes.insert(node);
+    }
+
     /// Returns the target of `link`, checked against the link's entry count.
     fn load_link(&self, link: Link, policy: CachePolicy) -> Result<Arc<Node>> {
         let find_cached =
@@ -252,6 +273,7 @@ impl NodeStore {
         index: usize,
         policy: CachePolicy,
     ) -> Result<Arc<Node>> {
+        self.fetch_child(parent, index)?;
         self.load_child_link(parent, parent.get_link(index), policy)
     }
 

@@ -190,7 +190,7 @@ impl<'a> PathCollector<'a> {
 }
 
 /// Returns the entry of `node` that holds `rank`, or else the last one, and makes `rank` relative to it.
-fn find_child_by_rank(node: &Node, rank: &mut u64) -> usize {
+pub(crate) fn find_child_by_rank(node: &Node, rank: &mut u64) -> usize {
     let last_index = node.len() - 1;
     if node.is_leaf() {
         return usize::try_from(*rank).map_or(last_index, |index| index.min(last_index));

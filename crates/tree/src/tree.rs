@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::error::Result;
 use crate::node::{Link, Node};
 use crate::node_store::{CachePolicy, NodeStore};
+use crate::paths::PathTarget;
 
 /// An immutable ordered map from bytes to bytes. The default is the empty tree.
 ///
@@ -131,6 +132,7 @@ impl Tree {
 
     /// Returns the value of `key`.
     pub fn get(&self, nodes: &NodeStore, key: &[u8]) -> Result<Option<Bytes>> {
+        self.fetch_key(nodes, key)?;
         let Some(leaf) = self.find_leaf(nodes, |node| node.find_child(key))? else {
             return Ok(None);
         };
@@ -140,12 +142,14 @@ impl Tree {
 
     /// Returns whether the tree has `key`, without reading an out-of-line value.
     pub fn contains_key(&self, nodes: &NodeStore, key: &[u8]) -> Result<bool> {
+        self.fetch_key(nodes, key)?;
         let leaf = self.find_leaf(nodes, |node| node.find_child(key))?;
         Ok(leaf.is_some_and(|leaf| leaf.find_key(key).is_ok()))
     }
 
     /// Returns the number of keys that are less than `key`.
     pub fn get_rank(&self, nodes: &NodeStore, key: &[u8]) -> Result<u64> {
+        self.fetch_key(nodes, key)?;
         let mut rank = 0;
         let leaf = self.find_leaf(nodes, |node| {
             let child_index = node.find_child(key);
@@ -160,6 +164,7 @@ impl Tree {
         if rank >= self.len() {
             return Ok(None);
         }
+        self.fetch_path(nodes, PathTarget::Rank(rank), None)?;
         // Each loaded node is checked against its parent's count, so `rank` stays within it.
         let leaf = self.find_leaf(nodes, |node| {
             let mut index = 0;

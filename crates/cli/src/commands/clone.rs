@@ -38,6 +38,9 @@ pub struct Arguments {
     /// The remote branch [default: main]
     #[arg(short, long)]
     branch: Option<String>,
+    /// Fetch rows when they are read, instead of downloading all of them
+    #[arg(long, hide = true)]
+    lazy: bool,
 }
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
@@ -50,6 +53,7 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         schema_version: arguments.schema_version,
         name: arguments.name.as_deref(),
         branch: arguments.branch.as_deref(),
+        is_lazy: arguments.lazy,
     };
     let options = context.create_options()?;
     let repository = Repository::clone_from(&arguments.url, &directory, request, options)?;

@@ -22,6 +22,9 @@ pub struct Arguments {
     /// Apply commits as they arrive, until SIGTERM or SIGINT. This speeds up each sync on the store
     #[arg(long)]
     follow: bool,
+    /// Download all data of a lazy clone, which makes it a full one
+    #[arg(long, hide = true, conflicts_with_all = ["follow", "remote"])]
+    complete: bool,
     /// Run forwarded commands until stdin is closed. `--follow` starts these processes
     #[arg(long, hide = true, conflicts_with = "follow")]
     worker: bool,
@@ -39,7 +42,8 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         repository.follow(remote, &should_stop)?;
         return context.output.print_json(json!({}));
     }
-    let report = repository.fetch(remote)?;
+    let report =
+        if arguments.complete { repository.fetch_complete()? } else { repository.fetch(remote)? };
     let summary = format!("Fetched {}", format_size(report.bytes_received));
     print_report(&report, &summary, &mut context.output)
 }

@@ -1,6 +1,6 @@
 //! `status`: the state of the clone, without the network.
 
-use anabranch_client::{Repository, Status};
+use anabranch_client::{ErrorCode, Repository, RootHash, Status};
 use serde_json::json;
 
 use crate::context::Context;
@@ -76,10 +76,25 @@ pub fn print_json_status(repository: &Repository, output: &mut Output) -> Result
     if !output.is_json() {
         return Ok(());
     }
-    output.print_json(convert_status(repository, &repository.get_status()?))
+    let json = match repository.get_status() {
+        // The hash of a lazy clone's own work needs the nodes that its edits replace.
+        Err(error) if matches!(error.get_code(), ErrorCode::NotCached | ErrorCode::RootExpired) => {
+            convert_fields(repository, &repository.get_status_without_root()?, None)
+        }
+        status => convert_status(repository, &status?),
+    };
+    output.print_json(json)
 }
 
 pub fn convert_status(repository: &Repository, status: &Status) -> serde_json::Value {
+    convert_fields(repository, status, Some(status.root_hash))
+}
+
+fn convert_fields<H>(
+    repository: &Repository,
+    status: &Status<H>,
+    root_hash: Option<RootHash>,
+) -> serde_json::Value {
     json!({
         "name": status.name,
         "directory": repository.get_directory().to_string_lossy(),
@@ -87,7 +102,7 @@ pub fn convert_status(repository: &Repository, status: &Status) -> serde_json::V
         "branch": status.branch,
         "schema_version": status.schema_version,
         "schema_hash": status.schema_hash.to_string(),
-        "root_hash": status.root_hash.to_string(),
+        "root_hash": root_hash.map(|hash| hash.to_string()),
         "dirty": status.is_dirty,
         "changed_tables": status.changed_tables,
         "commit_count": status.commit_count,

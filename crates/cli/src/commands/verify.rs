@@ -38,5 +38,9 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         output.print_line("Restored damaged or missing data")?;
     }
     let (rows, size) = (format_count(report.row_count, "row"), format_size(report.byte_count));
-    output.print_line(format_args!("Verified {rows} and {size} of stored data"))
+    output.print_line(format_args!("Verified {rows} and {size} of stored data"))?;
+    if report.is_partial {
+        output.print_line("This clone is lazy, so the rows of the remote were not checked")?;
+    }
+    Ok(())
 }

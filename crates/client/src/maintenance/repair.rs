@@ -28,6 +28,9 @@ pub(crate) fn repair_clone(
     connections: &ConnectionCache,
 ) -> Result<VerifyReport> {
     let lock = CloneLock::acquire(storage)?;
+    if lock.load_state()?.mode.is_lazy {
+        return super::lazy_verification::repair_lazy_clone(storage, connections, &lock);
+    }
     let verify = || verify_stores(&lock.stores, storage.get_state_file());
     let result = match verify() {
         Err(error) if is_data_loss(error.get_code()) => {
@@ -90,7 +93,19 @@ pub(super) fn rebuild_branches(
     lock: &Arc<CloneLock>,
 ) -> Result<Option<Error>> {
     let (stores, state) = (lock.stores.get_current_view(), lock.load_state()?);
-    let finder = SourceFinder { connections, stores: &stores, state: &state };
+    let (mut update, failure) = restore_branches(storage, connections, lock, &stores, &state)?;
+    update.save().map(|()| failure)
+}
+
+/// Like [`rebuild_branches`], but returns the unsaved change to `state`, whose chunks `stores` has.
+pub(super) fn restore_branches(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    lock: &Arc<CloneLock>,
+    stores: &Stores,
+    state: &CloneState,
+) -> Result<(Update, Option<Error>)> {
+    let finder = SourceFinder { connections, stores, state };
     let restorer = BranchRestorer { storage, lock, finder };
     let (mut update, cause) = restorer.restore_branch(state.clone())?;
     let mut failure = cause.map(|cause| explain_current_branch(&update, &cause));
@@ -110,7 +125,7 @@ pub(super) fn rebuild_branches(
         failure = failure.or(cause.map(|cause| explain_saved_branch(name, &cause)));
     }
     update.write_saved_branches(&branches)?;
-    update.save().map(|()| failure)
+    Ok((update, failure))
 }
 
 struct BranchRestorer<'a> {
@@ -159,7 +174,7 @@ impl BranchRestorer<'_> {
 
     fn begin_update(&self, state: CloneState) -> Result<Update> {
         let workspace = Workspace::load(self.finder.stores.clone(), state)?;
-        Ok(Update::new(self.storage, Arc::clone(self.lock), self.finder.state.clone(), workspace))
+        Ok(Update::new(self.storage, Arc::clone(self.lock), self.lock.load_state()?, workspace))
     }
 
     fn rebuild_branch(

@@ -24,6 +24,8 @@ pub struct VerifyReport {
     pub root_hash: RootHash,
     /// Whether damaged or missing data was restored first.
     pub is_repaired: bool,
+    /// Whether the clone is lazy. Only its stored chunks, its own work and its local tables were then checked.
+    pub is_partial: bool,
 }
 
 /// Implements [`crate::Repository::verify`].
@@ -36,6 +38,10 @@ pub(super) fn verify_stores(stores: &Stores, state_file: &StateFile) -> Result<V
     let stores = stores.get_current_view();
     let _guards = stores.begin_write()?;
     let state = load_state(&stores, &state_file.read()?)?;
+    if state.mode.is_lazy {
+        return super::lazy_verification::verify_lazy_clone(&stores, state);
+    }
+    let stores = stores.with_lazy_source(None);
     let (mut chunk_count, mut byte_count) = (0, 0);
     let mut reports = Vec::new();
     match &stores.private {
@@ -91,5 +97,6 @@ pub(super) fn verify_stores(stores: &Stores, state_file: &StateFile) -> Result<V
         row_count: snapshot.count_rows(),
         root_hash: snapshot.compute_root_hash(nodes)?,
         is_repaired: false,
+        is_partial: false,
     })
 }

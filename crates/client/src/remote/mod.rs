@@ -222,6 +222,7 @@ pub(crate) fn add_remote(storage: &CloneStorage, name: &str, url: &str) -> Resul
     crate::revisions::validate_name("remote", name)?;
     let url = parse_database_url(url)?;
     let mut update = Update::begin(storage)?;
+    update.require_full_clone("have a further remote")?;
     if update.state.remotes.contains_key(name) {
         return Err(Error::refuse_with_hint(
             ErrorCode::Usage,

@@ -225,7 +225,8 @@ impl Connection {
         }
         let create_error = || Error::refuse(ErrorCode::Usage, "a claim needs an open transaction");
         self.commit_settings.take_message();
-        self.transaction.take().ok_or_else(create_error)?.push_as_claim(&self.connections, message)
+        let transaction = self.transaction.take().ok_or_else(create_error)?;
+        self.storage.check_fetches(|| transaction.push_as_claim(&self.connections, message))
     }
 
     /// Fails the open transaction, if there is one, as a failed statement does.
@@ -273,6 +274,34 @@ impl Connection {
     /// Runs one statement and streams its rows to `sink`. Outside `BEGIN`, its changes are durable
     /// in the working set when this returns.
     pub fn execute(
+        &mut self,
+        statement: &Statement,
+        parameters: &[Value],
+        sink: &mut dyn RowSink,
+    ) -> Result<Outcome> {
+        self.check_fetches(|connection| connection.execute_statement(statement, parameters, sink))
+    }
+
+    /// Runs `operation`. In a lazy clone, any fetch that fails in it fails it and the open transaction.
+    pub(super) fn check_fetches<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        if self.storage.get_cache().get_lazy_source().is_none() {
+            return operation(self);
+        }
+        let mut has_succeeded = false;
+        let result = self
+            .storage
+            .clone()
+            .check_fetches(|| operation(self).inspect(|_| has_succeeded = true));
+        if has_succeeded && result.is_err() {
+            self.fail_transaction();
+        }
+        result
+    }
+
+    fn execute_statement(
         &mut self,
         statement: &Statement,
         parameters: &[Value],
@@ -346,7 +375,9 @@ impl Connection {
             _ => {
                 return self.end_transaction(true).map_err(|error| match error.get_code() {
                     // Repeating only the COMMIT, as that class advises, would store nothing.
-                    ErrorCode::Unavailable if !matches!(error, Error::InDoubt(_)) => {
+                    ErrorCode::Unavailable | ErrorCode::NotCached
+                        if !matches!(error, Error::InDoubt(_)) =>
+                    {
                         Error::Serialization(error.to_string())
                     }
                     _ => error,

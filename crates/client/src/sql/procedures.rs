@@ -156,7 +156,13 @@ pub(super) fn explain_error(error: SqlError) -> Error {
 /// Keeps `error` from advising a retry of statements that include the `applied_calls`.
 pub(super) fn describe_partial_effect(error: Error, applied_calls: &[&str]) -> Error {
     let advises_retry = matches!(error, Error::Serialization(_))
-        || matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::DiskFull);
+        || matches!(
+            error.get_code(),
+            ErrorCode::Unavailable
+                | ErrorCode::DiskFull
+                | ErrorCode::NotCached
+                | ErrorCode::RootExpired
+        );
     if applied_calls.is_empty() || !advises_retry {
         return error;
     }

@@ -64,6 +64,15 @@ impl Connection {
         options: ScriptOptions,
         sink: &mut dyn RowSink,
     ) -> Result<ScriptReport> {
+        self.check_fetches(|connection| connection.parse_and_run_script(script, options, sink))
+    }
+
+    fn parse_and_run_script(
+        &mut self,
+        script: &str,
+        options: ScriptOptions,
+        sink: &mut dyn RowSink,
+    ) -> Result<ScriptReport> {
         let statements = parse_statements(script)?;
         if self.transaction.is_some() {
             return Err(Error::refuse(

@@ -1,8 +1,9 @@
 //! What one handle remembers of its clone: the open stores and the last state that it read.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use anabranch_mirror::LazySource;
 use anabranch_store::{State, StateFile, StoreFingerprint};
 use parking_lot::Mutex;
 
@@ -28,7 +29,11 @@ impl Fingerprints {
 
 pub(crate) struct StateCache {
     pub state_file: StateFile,
-    pub has_written: AtomicBool,
+    /// The number of changes that users have made through this handle.
+    pub write_count: AtomicU64,
+    /// Used only while `is_lazy`.
+    lazy_source: Arc<LazySource>,
+    is_lazy: AtomicBool,
     contents: Mutex<Contents>,
 }
 
@@ -45,7 +50,13 @@ struct Contents {
 }
 
 impl StateCache {
-    pub fn new(stores: Stores, state_file: StateFile, stored: State) -> Self {
+    pub fn new(
+        stores: Stores,
+        state_file: StateFile,
+        stored: State,
+        lazy_source: Arc<LazySource>,
+    ) -> Self {
+        let is_lazy = stores.get_lazy_source().is_some().into();
         let contents = Contents {
             stores,
             fingerprints: None,
@@ -53,7 +64,23 @@ impl StateCache {
             stored: stored.into(),
             workspace: None,
         };
-        Self { state_file, has_written: false.into(), contents: Mutex::new(contents) }
+        Self {
+            state_file,
+            write_count: 0.into(),
+            lazy_source,
+            is_lazy,
+            contents: Mutex::new(contents),
+        }
+    }
+
+    /// Returns the source of chunks, if the clone was lazy in the last state that was loaded.
+    pub fn get_lazy_source(&self) -> Option<&Arc<LazySource>> {
+        self.is_lazy.load(Ordering::Relaxed).then_some(&self.lazy_source)
+    }
+
+    /// Returns the source of chunks, even if the clone is no longer lazy.
+    pub(super) fn get_any_source(&self) -> &Arc<LazySource> {
+        &self.lazy_source
     }
 
     pub fn get_stores(&self) -> Stores {
@@ -142,7 +169,12 @@ impl StateCache {
                 stored = latest.into();
                 continue;
             }
-            let state = load_state(&contents.stores, &stored)?;
+            let state = decode_state(&stored)?;
+            // `fetch --complete` or a restore has changed the kind of the clone.
+            if self.is_lazy.swap(state.mode.is_lazy, Ordering::Relaxed) != state.mode.is_lazy {
+                contents.stores = contents.stores.with_lazy_source(self.get_lazy_source().cloned());
+            }
+            contents.stores.chunks.load_state(&stored)?;
             break Arc::new(Workspace::load(contents.stores.clone(), state)?);
         };
         contents.workspace = Some((stored, Arc::clone(&workspace)));

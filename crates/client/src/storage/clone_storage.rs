@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Branch;
-use anabranch_mirror::Mirror;
+use anabranch_mirror::{Connector, Mirror};
 use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH};
-use anabranch_store::{DiskStore, FileSystem, IoResultExt, OsFileSystem, State, StateFile};
+use anabranch_store::{
+    ChunkStore, DiskStore, FileSystem, IoResultExt, OsFileSystem, State, StateFile,
+};
 
 use super::collection::CollectionScheduler;
+use super::lazy::create_source;
 use super::push_mark::decode_state;
 use super::stores::STORE_DIRECTORY;
 use super::{
@@ -24,6 +27,9 @@ use crate::{Error, Options, Result};
 pub(crate) const METADATA_DIRECTORY: &str = ".anabranch";
 pub(super) const STATE_FILE: &str = "state";
 
+/// Returns the current state of a clone.
+pub(crate) type StateReader = Box<dyn Fn() -> Result<CloneState> + Send + Sync>;
+
 /// Work that the storage layer starts and the layers above it implement.
 pub(crate) trait Maintenance: Send + Sync {
     /// Removes the shared store's mirrors and migration results if any of them lacks a chunk.
@@ -34,6 +40,9 @@ pub(crate) trait Maintenance: Send + Sync {
 
     /// Collects those of the clone's stores that have enough garbage.
     fn collect_due_garbage(&self, storage: &CloneStorage) -> Result<()>;
+
+    /// Returns the connection to the default remote of the state that `read_state` returns.
+    fn create_connector(&self, read_state: StateReader) -> Connector;
 }
 
 /// The open files of one clone. Copies of this handle share them.
@@ -88,6 +97,10 @@ impl CloneStorage {
             }
             _ => error,
         })?;
+        let stores = match state.mode.is_lazy {
+            true => stores.with_lazy_source(Some(create_source(&options, &metadata_directory))),
+            false => stores,
+        };
         Ok(Self::assemble(directory, stores, state_file, stored, options, maintenance))
     }
 
@@ -156,6 +169,19 @@ impl CloneStorage {
         Stores::open(options, &metadata_directory, store_directory.as_deref(), DiskStore::create)
     }
 
+    /// Like [`Self::create_stores`], for a lazy clone whose remote `connector` reaches.
+    pub fn create_lazy_stores(
+        directory: &Path,
+        connector: Connector,
+        options: &Options,
+    ) -> Result<Stores> {
+        let stores = Self::create_stores(directory, None, options)?;
+        let directory = std::path::absolute(directory).with_path("resolve", directory)?;
+        let source = create_source(options, &directory.join(METADATA_DIRECTORY));
+        source.set_connector(connector);
+        Ok(stores.with_lazy_source(Some(source)))
+    }
+
     /// Writes the state file, which turns `directory` into a clone. The caller holds write guards,
     /// and `initialize` sets a branch whose chunks are durable.
     pub fn create(
@@ -166,7 +192,7 @@ impl CloneStorage {
         initialize: impl FnOnce(&mut CloneState),
     ) -> Result<Self> {
         let directory = std::path::absolute(directory).with_path("resolve", directory)?;
-        let mut state = CloneState {
+        let mut state: CloneState = CloneState {
             id: CloneId::default(),
             name: directory.file_name().unwrap_or_default().to_string_lossy().into_owned(),
             ancestry: CloneAncestry::default(),
@@ -187,7 +213,13 @@ impl CloneStorage {
             mode: Default::default(),
             request_in_doubt: None,
         };
+        state.mode.is_lazy = stores.get_lazy_source().is_some();
         initialize(&mut state);
+        if let Some(source) = stores.get_lazy_source() {
+            Workspace::load(stores.clone(), state.clone())?.retain_delivery_inputs(None)?;
+            source.get_failures().require_no_failure(0)?;
+            stores.shared.sync()?;
+        }
         let file_system = Arc::clone(&options.file_system);
         let path = get_state_path(&directory);
         let state_file =
@@ -222,9 +254,17 @@ impl CloneStorage {
         options: Arc<Options>,
         maintenance: Box<dyn Maintenance>,
     ) -> Self {
+        let source = stores.get_lazy_source().cloned();
+        let source =
+            source.unwrap_or_else(|| create_source(&options, &directory.join(METADATA_DIRECTORY)));
+        // Another process can change the remote's URL at any time.
+        let (file_system, path) = (Arc::clone(&options.file_system), get_state_path(directory));
+        let read_state =
+            move || decode_state(&StateFile::open(file_system.clone(), &path)?.read()?);
+        source.set_connector(maintenance.create_connector(Box::new(read_state)));
         Self(Arc::new(Inner {
             directory: directory.to_owned(),
-            cache: StateCache::new(stores, state_file, stored),
+            cache: StateCache::new(stores, state_file, stored, source),
             scheduler: CollectionScheduler::new(options.garbage_collector.clone()),
             options,
             maintenance,

@@ -27,6 +27,8 @@ pub(crate) struct CloneLock {
     stored: Mutex<Arc<State>>,
     /// Whether a written state has new chunks in a store.
     has_grown_stores: AtomicBool,
+    /// The handle's number of failed fetches when the lock was taken.
+    fetch_failure_count: u64,
     /// A transaction that started on an older state may refer to the chunks in these.
     _buffers: RetainedBuffers,
     _lock: Lock,
@@ -106,6 +108,11 @@ impl CloneLock {
             stored: storage.get_cache().read_state()?.into(),
             storage: storage.clone(),
             has_grown_stores: false.into(),
+            fetch_failure_count: storage
+                .get_cache()
+                .get_any_source()
+                .get_failures()
+                .get_failure_count(),
             stores,
             fingerprints,
             _lock: lock,
@@ -125,6 +132,21 @@ impl CloneLock {
         self.has_grown_stores.load(Ordering::Relaxed)
     }
 
+    /// Fails if a fetch has failed, on which a new state could depend.
+    pub(super) fn require_fetches(&self, old_state: &CloneState) -> Result<(), StoreError> {
+        let failures = self.storage.get_cache().get_any_source().get_failures();
+        // The new state could refer to chunks that the operation has left on the remote.
+        if !old_state.mode.is_lazy && failures.has_operation() {
+            let message =
+                "`fetch --complete` has made this a full clone meanwhile; repeat the command";
+            return Err(StoreError::External {
+                code: ErrorCode::Cancelled,
+                message: message.into(),
+            });
+        }
+        failures.require_no_failure(self.fetch_failure_count)
+    }
+
     /// Durably replaces `old_state`, whose inline chunks have been loaded, by `state` and its chunks.
     pub(super) fn write_state(
         &self,
@@ -132,6 +154,7 @@ impl CloneLock {
         old_state: &CloneState,
         state: &mut CloneState,
     ) -> Result<(), StoreError> {
+        self.require_fetches(old_state)?;
         let (state_file, mut stored) = (self.storage.get_state_file(), self.stored.lock());
         if state == old_state {
             // A process that was killed before its sync may have made the same change.

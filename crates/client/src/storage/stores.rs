@@ -8,12 +8,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anabranch_history::History;
-use anabranch_mirror::{MirrorStore, get_scratch_directory};
+use anabranch_mirror::{FetchingStore, LazySource, MirrorStore, get_scratch_directory};
 use anabranch_store::{
     Chunk, ChunkHash, ChunkStore, DiskStore, FileSystem, InlineBuffers, InlineStore, LayeredStore,
     StoreError, WriteGuard,
 };
-use anabranch_tree::{BulkContext, DeltaScope, NodeStore};
+use anabranch_tree::{BulkContext, DeltaScope, NodeStore, PathFetcher};
 
 use crate::{Options, Result};
 
@@ -54,16 +54,43 @@ impl Stores {
             Some(shared_directory) => (open(shared_directory)?, Some(own)),
             None => (own, None),
         };
-        Ok(Self::new(options, shared, private))
+        Ok(Self::new(options, shared, private, None))
     }
 
     /// Returns the same stores without any open file or cached node of this view.
     pub fn reopen(&self, options: &Options) -> Result<Self> {
         let private = self.private.as_ref().map(|private| private.reopen()).transpose()?;
-        Ok(Self::new(options, Arc::new(self.shared.reopen()?), private.map(Arc::new)))
+        let (shared, source) = (Arc::new(self.shared.reopen()?), self.get_lazy_source().cloned());
+        Ok(Self::new(options, shared, private.map(Arc::new), source))
     }
 
-    fn new(options: &Options, shared: Arc<DiskStore>, private: Option<Arc<DiskStore>>) -> Self {
+    /// Returns these stores as those of a lazy clone with `lazy_source`, or else of a full one.
+    pub fn with_lazy_source(&self, lazy_source: Option<Arc<LazySource>>) -> Self {
+        let mirror_store = MirrorStore { lazy_source, ..self.mirror_store.clone() };
+        Self::assemble(mirror_store, self.chunks.get_siblings())
+    }
+
+    /// Returns these stores without the nodes and schemas that earlier reads have cached in memory.
+    pub fn with_empty_caches(&self) -> Self {
+        let nodes = NodeStore::new(Arc::clone(&self.shared) as _);
+        let history = History::new(self.history.get_context().clone().with_nodes(&nodes));
+        Self::assemble(
+            MirrorStore { history, ..self.mirror_store.clone() },
+            self.chunks.get_siblings(),
+        )
+    }
+
+    /// Returns the source of the chunks that a lazy clone lacks.
+    pub fn get_lazy_source(&self) -> Option<&Arc<LazySource>> {
+        self.mirror_store.lazy_source.as_ref()
+    }
+
+    fn new(
+        options: &Options,
+        shared: Arc<DiskStore>,
+        private: Option<Arc<DiskStore>>,
+        lazy_source: Option<Arc<LazySource>>,
+    ) -> Self {
         let (file_system, chunks) = (Arc::clone(shared.get_file_system()), Arc::clone(&shared));
         let mut context = match options.memory_limit {
             Some(limit) => BulkContext::new(&NodeStore::with_cache_size(chunks, limit / 8))
@@ -86,6 +113,7 @@ impl Stores {
                 chunks: shared,
                 history: History::new(context),
                 local_source: private,
+                lazy_source,
                 progress: options.progress.clone(),
                 warnings: options.warnings.clone(),
             },
@@ -108,16 +136,19 @@ impl Stores {
         let (shared, private) =
             (Arc::clone(&mirror_store.chunks), mirror_store.local_source.clone());
         let (file_system, template) = (Arc::clone(shared.get_file_system()), &mirror_store.history);
+        let (mut lower, mut fetcher) = (Arc::clone(&shared) as Arc<dyn ChunkStore>, None);
+        if let Some(source) = &mirror_store.lazy_source {
+            let store = Arc::new(FetchingStore::new(lower, Arc::clone(source)));
+            (lower, fetcher) = (store.clone(), Some(store as Arc<dyn PathFetcher>));
+        }
         let create_history = |chunks: Arc<dyn ChunkStore>| {
-            let nodes = template.get_nodes().with_chunk_store(chunks);
+            let nodes = template.get_nodes().with_chunk_store(chunks).with_fetcher(fetcher.clone());
             template.with_context(template.get_context().clone().with_nodes(&nodes))
         };
-        let shared_history = create_history(Arc::clone(&shared) as _);
+        let shared_history = create_history(Arc::clone(&lower));
         let chunks = Arc::new(buffers.create_store(match &private {
-            Some(private) => {
-                Arc::new(LayeredStore::new(Arc::clone(private) as _, Arc::clone(&shared) as _))
-            }
-            None => Arc::clone(&shared) as _,
+            Some(private) => Arc::new(LayeredStore::new(Arc::clone(private) as _, lower)),
+            None => lower,
         }));
         let history = create_history(Arc::clone(&chunks) as _);
         let history =

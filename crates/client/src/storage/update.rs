@@ -38,7 +38,7 @@ fn save_state(
         Err(StoreError::InDoubt(cause)) => return Err(Error::from(*cause).into_in_doubt()),
         result => result?,
     }
-    storage.get_cache().has_written.fetch_or(state != old_state, Ordering::Relaxed);
+    storage.get_cache().write_count.fetch_add((state != old_state).into(), Ordering::Relaxed);
     Ok(())
 }
 
@@ -144,6 +144,12 @@ impl Update {
         };
         self.workspace.store_objects()?;
         self.workspace.require_applicable_claim(&self.saved_state)?;
+        if self.workspace.state.mode.is_lazy {
+            lock.require_fetches(&self.saved_state)?;
+            // A repair replaces a state that cannot be loaded.
+            let saved = self.storage.get_cache().load_workspace(lock.get_stored_state()).ok();
+            self.workspace.retain_delivery_inputs(saved.as_deref())?;
+        }
         let Workspace { stores, state, .. } = &mut self.workspace;
         // The workspace may have been replaced by a copy from before the last save.
         state.ancestry.generation = self.saved_state.ancestry.generation;

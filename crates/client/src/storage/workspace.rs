@@ -125,6 +125,7 @@ impl Workspace {
             is_working_set_changed: false,
         };
         workspace.infer_first_remote();
+        workspace.register_roots()?;
         Ok(workspace)
     }
 

@@ -26,6 +26,9 @@ pub struct CloneRequest<'a> {
     pub name: Option<&'a str>,
     /// The branch. By default `main`.
     pub branch: Option<&'a str>,
+    /// Whether the clone fetches rows when it reads them, instead of downloading all. It cannot share a store.
+    #[doc(hidden)]
+    pub is_lazy: bool,
 }
 
 /// Implements [`crate::Repository::clone_from`].
@@ -38,6 +41,15 @@ pub(crate) fn create_clone(
 ) -> Result<CloneStorage> {
     let options = connections.get_options();
     let url: RemoteUrl = url.parse()?;
+    if request.is_lazy && request.store_directory.is_some() {
+        let hint =
+            "omit `--store`, or omit `--lazy`: a further clone of a shared store downloads nothing";
+        return Err(Error::refuse_with_hint(
+            ErrorCode::Usage,
+            "a lazy clone cannot share a store",
+            hint,
+        ));
+    }
     let branch_name = request.branch.unwrap_or(DEFAULT_BRANCH).to_owned();
     let upstream = Upstream::new(DEFAULT_REMOTE, &branch_name);
     let client = open_client(url.clone(), options, None)?;
@@ -57,7 +69,12 @@ pub(crate) fn create_clone(
         return Err(Error::refuse(ErrorCode::SchemaVersion, message));
     }
 
-    let stores = CloneStorage::create_stores(directory, request.store_directory, options)?;
+    let stores = if request.is_lazy {
+        let client = Arc::clone(&remote.client);
+        CloneStorage::create_lazy_stores(directory, Arc::new(move || Ok(client.clone())), options)?
+    } else {
+        CloneStorage::create_stores(directory, request.store_directory, options)?
+    };
     let _guards = stores.begin_write()?;
     if stores.shared.find_unverified_fingerprint()?.is_some() {
         remove_damaged_caches(&stores)?;

@@ -217,7 +217,7 @@ impl ReleasedState {
     fn is_extended_by(&self, workspace: &Workspace) -> bool {
         let (old, new, head) = (&self.state, &workspace.state, workspace.get_head());
         let get_epoch = |config: &RemoteConfig| config.push_epoch;
-        (old.id, &old.branch_name) == (new.id, &new.branch_name)
+        (old.id, old.mode, &old.branch_name) == (new.id, new.mode, &new.branch_name)
             && old.branch.upstream == new.branch.upstream
             && old.branch.published == new.branch.published
             && old.branch.progress == new.branch.progress

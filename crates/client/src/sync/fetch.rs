@@ -13,6 +13,9 @@ use crate::remote::open_client;
 use crate::storage::CloneStorage;
 use crate::{Error, Result};
 
+/// How often the daemon of a lazy clone checks whether it has to stop.
+const LAZY_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
+
 /// Implements [`crate::Repository::fetch`].
 pub(crate) fn fetch_entries(
     storage: &CloneStorage,
@@ -28,6 +31,8 @@ pub(crate) fn fetch_entries(
         .get_catalog()
         .find_start(range)?
         .map_or(0, |mirror| mirror.branch.get_commit_count());
+    // A lazy clone has no mirror, so only a pull changes what it holds.
+    workspace.require_full_clone("fetch commits without pulling them")?;
     let target = PullTarget { range, head: None };
     let new_count = fetch_mirror(&mut remote, &workspace.stores, &target, None)?
         .mirror
@@ -65,7 +70,12 @@ pub(crate) fn run_fetch_daemon(
             url = config.url.parse()?;
             daemon = create_daemon(&url)?;
         }
-        let stores = storage.get_cache().renew_stores();
+        // The daemon of a lazy clone only keeps its workers, with their open connections.
+        if storage.read_state()?.mode.is_lazy {
+            std::thread::sleep(LAZY_POLL_INTERVAL);
+            continue;
+        }
+        let stores = storage.get_cache().renew_stores().with_lazy_source(None);
         match daemon.poll_remote(&stores.mirror_store) {
             // The store was replaced during the wait. The next iteration opens the new one.
             Err(MirrorError::Store(StoreError::StaleHandle(_))) => continue,

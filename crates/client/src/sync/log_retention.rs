@@ -63,7 +63,8 @@ fn find_longer_log(workspace: &Workspace, mirror: &Branch) -> Option<Branch> {
         let last_index = state.progress.common_index;
         branch.holds_more_history(stores.get_nodes(), mirror, last_index).unwrap_or(false)
     };
-    if !is_longer(workspace.get_head()) {
+    // Each root of a lazy clone has the whole log.
+    if workspace.state.mode.is_lazy || !is_longer(workspace.get_head()) {
         return None;
     }
     let (nodes, mut pins) = (stores.mirror_store.history.get_nodes(), state.pins.clone());

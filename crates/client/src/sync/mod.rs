@@ -100,7 +100,11 @@ pub(crate) fn push_branch(
     connections: &ConnectionCache,
     options: PushOptions,
 ) -> Result<SyncReport> {
-    run_command(Update::begin(storage)?, connections, options.remote, |exchange| {
+    let update = Update::begin(storage)?;
+    if options.recovers_lost_commits {
+        update.require_full_clone("recover the commits that a remote has lost")?;
+    }
+    run_command(update, connections, options.remote, |exchange| {
         push_or_stop(exchange, options)?;
         // Only a pull settles an accepted claim that has local writes.
         match exchange.update.has_claim_with_local_writes()? {

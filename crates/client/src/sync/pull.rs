@@ -178,7 +178,9 @@ fn merge_mirror(
 /// remote has just confirmed that entry, so only a restore from a backup since then can do that.
 fn require_last_entry(workspace: &Workspace, mirror: &Mirror) -> Result<()> {
     let state = &workspace.state.branch;
-    let Some(entry) = state.get_last_upstream_entry() else { return Ok(()) };
+    // The request that brought a lazy clone's root has required that entry.
+    let entry = state.get_last_upstream_entry().filter(|_| !workspace.state.mode.is_lazy);
+    let Some(entry) = entry else { return Ok(()) };
     let is_lost =
         match mirror.branch.find_entry_reference(workspace.stores.get_nodes(), entry.index) {
             Ok(Some(found)) => found != entry,

@@ -156,7 +156,11 @@ fn follows_default_branch(exchange: &mut Exchange) -> StepResult<bool> {
 fn verify_local_upgrade(exchange: &mut Exchange) -> StepResult<()> {
     let (update, version) = (&exchange.update, exchange.update.get_version());
     let range = VersionRange::from_version(version);
+    // A lazy clone has no mirror that could differ, and needs only to know that the version is published.
+    let is_known =
+        update.state.mode.is_lazy && update.state.branch.progress.upstream_version >= version;
     if update.state.branch.published_version == version
+        || is_known
         || exchange.remote.open_mirrors(&update.stores)?.get_catalog().read_mirror(range)?.is_some()
     {
         return Ok(());

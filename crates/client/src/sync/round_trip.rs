@@ -22,6 +22,19 @@ impl PullTarget {
     fn require_common_chain(&self, chain: &[VersionInfo]) -> Result<()> {
         self.head.iter().try_for_each(|head| require_common_chain(head, chain, "the remote"))
     }
+
+    /// Returns the mirror that `write_mirror` makes of `reply`.
+    fn receive_mirror(
+        &self,
+        stores: &Stores,
+        reply: &SyncReply,
+        write_mirror: impl FnOnce() -> Result<Mirror>,
+    ) -> Result<Box<FetchedMirror>> {
+        self.require_common_chain(&reply.chain)?;
+        let guard = Some(stores.shared.begin_write()?);
+        let (mirror, chain) = (write_mirror()?, reply.chain.clone());
+        Ok(Box::new(FetchedMirror { mirror, range: self.range, chain, guard }))
+    }
 }
 
 /// A mirror with everything that the remote had acknowledged before a request.
@@ -50,6 +63,17 @@ pub(super) fn make_round_trip(
     target: Option<&PullTarget>,
     has_unanswered_attempt: &mut bool,
 ) -> Result<ReceivedReply> {
+    if let (Some(source), Some(target)) = (stores.get_lazy_source(), target) {
+        let root = Some(source.create_root_request(remote.get_name(), target.range));
+        let reply =
+            send_request(remote, stores, SyncRequest { root, ..request }, has_unanswered_attempt)?;
+        let fetched = is_accepted(&reply).then(|| {
+            target.receive_mirror(stores, &reply, || {
+                remote.open_mirrors(stores)?.accept_root(source, &reply).map_err(Into::into)
+            })
+        });
+        return Ok(ReceivedReply { reply, fetched });
+    }
     let mut prepared = None;
     if let Some(target) = target {
         let mirrors = remote.open_mirrors(stores)?;
@@ -57,27 +81,37 @@ pub(super) fn make_round_trip(
     }
     let reply = loop {
         let pull = prepared.as_ref().map(|(.., pull)| pull.request.clone());
-        let result = remote.send_request(stores, SyncRequest { pull, ..request.clone() });
-        *has_unanswered_attempt |= match &result {
-            Ok(response) => response.has_unanswered_attempt,
-            Err(error) => error.may_have_been_delivered(),
-        };
-        match result {
+        let request = SyncRequest { pull, ..request.clone() };
+        match send_request(remote, stores, request, has_unanswered_attempt) {
             // The mirror may have entries that the remote lost while the clone has none of them.
             Err(error) if error.get_code() == ErrorCode::HistoryMismatch && prepared.is_some() => {
                 prepared = None;
             }
-            result => break result?.reply,
+            result => break result?,
         }
     };
-    let is_accepted = matches!(reply.push_status, None | Some(PushStatus::Accepted(_)));
-    let fetched = prepared.filter(|_| is_accepted).map(|(target, mirrors, pull)| {
-        target.require_common_chain(&reply.chain)?;
-        let guard = Some(stores.shared.begin_write()?);
-        let (mirror, chain) = (mirrors.complete_pull(pull, &reply)?, reply.chain.clone());
-        Ok(Box::new(FetchedMirror { mirror, range: target.range, chain, guard }))
+    let fetched = prepared.filter(|_| is_accepted(&reply)).map(|(target, mirrors, pull)| {
+        target.receive_mirror(stores, &reply, || Ok(mirrors.complete_pull(pull, &reply)?))
     });
     Ok(ReceivedReply { reply, fetched })
+}
+
+fn send_request(
+    remote: &mut RemoteBranch,
+    stores: &Stores,
+    request: SyncRequest,
+    has_unanswered_attempt: &mut bool,
+) -> Result<SyncReply> {
+    let result = remote.send_request(stores, request);
+    *has_unanswered_attempt |= match &result {
+        Ok(response) => response.has_unanswered_attempt,
+        Err(error) => error.may_have_been_delivered(),
+    };
+    Ok(result?.reply)
+}
+
+fn is_accepted(reply: &SyncReply) -> bool {
+    matches!(reply.push_status, None | Some(PushStatus::Accepted(_)))
 }
 
 /// Brings the mirror of `target` up to date. Fails if the remote's log lacks `required_entry`.

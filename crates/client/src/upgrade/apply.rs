@@ -103,6 +103,12 @@ pub(super) fn apply_migration(
         (None, Err(error)) => find_publication(connections, &start, file)
             .filter(|remote| !remote.published.is_empty())
             .ok_or(error)?,
+        // The input of the migration is retired, so a lazy clone cannot read it.
+        (Some(remote), _)
+            if start.state.mode.is_lazy && file.version <= remote.first_live_version =>
+        {
+            remote
+        }
         (Some(remote), Ok(plan)) if !remote.irreproducible_versions.contains(&file.version) => {
             match compute_migration(storage, connections, branch_name, file, &plan, true, report) {
                 Err(Error::History(HistoryError::DivergedMigration { .. })) => remote,
@@ -136,7 +142,10 @@ fn compute_migration(
     if is_marked(&update.state, plan) {
         report.is_resumed = true;
     } else {
-        let source_root = update.get_history().compute_root_hash(update.get_head())?;
+        // That hash needs chunks of a lazy clone's root, which may have expired.
+        let compute_root = || update.get_history().compute_root_hash(update.get_head());
+        let source_root =
+            (!update.state.mode.is_lazy).then(compute_root).transpose()?.unwrap_or_default();
         let (version, chain_hash) = (file.version, plan.schema().chain_hash);
         update.state.migration = Some(MigrationMarker { version, chain_hash, source_root });
         update.save()?;
@@ -214,6 +223,10 @@ impl Migrator<'_> {
         )?;
         let (previous, _) =
             mirrors.fetch_mirror(VersionRange::from_version(start.get_version()))?;
+        if let Some(source) = start.stores.get_lazy_source() {
+            mirrors.fetch_published_run(source, self.plan, &previous)?;
+            return Ok(previous);
+        }
         let index = previous.branch.get_tip().index + 1;
         for entry in mirrors.get_remote_log().fetch_entries(index, index)? {
             cache.apply_upgrade(&previous.branch, &entry, &[previous.hash])?;

@@ -71,6 +71,9 @@ pub(crate) fn check_migrations(
 ) -> Result<Vec<CheckedMigration>> {
     let _guards = storage.get_stores().begin_write()?;
     let workspace = storage.load_workspace()?;
+    if should_run {
+        workspace.require_full_clone("run a migration on all rows")?;
+    }
     let files = list_unapplied_files(&workspace, files)?;
     let mut schema = Arc::clone(&workspace.get_snapshot()?.schema);
     let is_on_remote = |plan: &Plan| {

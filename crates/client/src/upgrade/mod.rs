@@ -166,6 +166,10 @@ pub(crate) fn prepare_migration(
     let PendingMigrations { files, remote } =
         list_pending_migrations(connections, &workspace, source, true)?;
     let Some(file) = files.first() else { return Ok(None) };
+    // A lazy clone takes the remote's result when it migrates.
+    if workspace.state.mode.is_lazy {
+        return Ok(Some(file.version));
+    }
     let _guards = workspace.stores.begin_write()?;
     let workspace = storage.load_workspace()?;
     if remote.is_some_and(|remote| remote.irreproducible_versions.contains(&file.version)) {

@@ -42,6 +42,7 @@ impl LayeredTree {
         let Some(scope) = self.choose_scope(nodes, edits.iter()) else {
             return self.apply_eagerly(nodes, edits);
         };
+        self.canonical.fetch_keys(nodes, edits.iter().map(|edit| &edit.key))?;
         let create_change = |edit: &Edit| {
             Ok(Change { edit: edit.clone(), existed: self.contains_key(nodes, &edit.key)? })
         };

@@ -110,7 +110,8 @@ impl LayeredTree {
         self.canonical.root_hash().into_iter().chain(self.list_delta_references()).collect()
     }
 
-    pub(crate) fn list_delta_references(&self) -> impl Iterator<Item = ChunkHash> {
+    /// Returns the chunks from which all chunks of the deltas are reachable.
+    pub fn list_delta_references(&self) -> impl Iterator<Item = ChunkHash> {
         self.get_deltas().iter().map(|link| link.get_address().hash)
     }
 
@@ -138,6 +139,11 @@ impl LayeredTree {
             }
         }
         Ok(None)
+    }
+
+    /// Returns whether a delta decides the value of `key`.
+    pub(crate) fn has_edit(&self, nodes: &NodeStore, key: &[u8]) -> Result<bool> {
+        Ok(self.find_edit(nodes, key)?.is_some())
     }
 
     /// Returns the value of `key`.

@@ -69,13 +69,16 @@ pub enum Error {
     InDoubt(#[source] Box<Error>),
     /// A sync or a pull failed after its policy had resolved conflicts. The clone keeps that
     /// resolution, so no later command reports it. The error has the class and the hint of `cause`.
-    #[error("{cause}; before that, the policy resolved {resolved_conflict_count} conflict(s){}",
-        .discarded_writes.iter().map(|write| format!("; it discarded {write}")).collect::<String>())]
+    #[error("{cause}; before that, the policy resolved {resolved_conflict_count} conflict(s){}{}",
+        .discarded_writes.iter().map(|write| format!("; it discarded {write}")).collect::<String>(),
+        .accepted_losses.iter().map(|loss| format!("; it accepted {loss}")).collect::<String>())]
     AfterResolution {
         /// The number of conflicts.
         resolved_conflict_count: usize,
         /// The writes that the resolution has discarded.
         discarded_writes: Vec<crate::ListedWrite>,
+        /// The rows whose loss in a migration it has accepted.
+        accepted_losses: Vec<crate::AcceptedLoss>,
         /// Why the operation failed.
         #[source]
         cause: Box<Error>,

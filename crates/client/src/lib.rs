@@ -58,8 +58,8 @@ pub use error::{Error, Result, VersionError};
 pub use feed::{Changes, FollowOptions, WatchOptions, WatchStart, WatchedCommit, Watcher};
 pub use maintenance::{GarbageReport, VerifyReport};
 pub use merging::{
-    ConflictPolicy, ConflictReport, ListedWrite, MergeReport, NamedRow, ResolveReport, Side,
-    WriteListing,
+    AcceptedLoss, ConflictPolicy, ConflictReport, ListedWrite, MergeReport, NamedRow,
+    ResolveReport, Side, WriteListing,
 };
 pub use options::{ClientFactory, GarbageCollector, Options};
 pub use remote::DEFAULT_REMOTE;

@@ -4,7 +4,8 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 
 use crate::{
-    JsonRow, ListedWrite, MergeReport, MigrateReport, ResolveReport, SyncReport, WriteListing,
+    AcceptedLoss, JsonRow, ListedWrite, MergeReport, MigrateReport, ResolveReport, SyncReport,
+    WriteListing,
 };
 
 impl WriteListing {
@@ -27,6 +28,10 @@ impl WriteListing {
             if !writes.is_empty() {
                 report[name] = writes.iter().map(convert_write).collect();
             }
+        }
+        let convert_loss = |AcceptedLoss { schema_version, table, key }: &AcceptedLoss| json!({ "schema_version": schema_version, "table": table, "key": JsonRow(key) });
+        if !self.accepted_losses.is_empty() {
+            report["accepted_losses"] = self.accepted_losses.iter().map(convert_loss).collect();
         }
         report
     }

@@ -69,12 +69,13 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     )
 }
 
-/// Prints one line for each write that a resolution or a revert has decided on.
+/// Prints one line for each write that a resolution or a revert has decided on, and for each accepted loss.
 pub fn print_writes(writes: &WriteListing, output: &mut Output) -> Result<()> {
     let lists =
         [("Discarded", &writes.discarded), ("Kept", &writes.kept), ("Skipped", &writes.skipped)];
     for (label, writes) in lists {
         writes.iter().try_for_each(|write| output.print_line(format_args!("{label} {write}")))?;
     }
-    Ok(())
+    let mut losses = writes.accepted_losses.iter();
+    losses.try_for_each(|loss| output.print_line(format_args!("Accepted {loss}")))
 }

@@ -84,7 +84,9 @@ impl Merging<'_> {
     ) -> Result<usize> {
         // Another conflict had hidden that a migration would lose these rows.
         let conflicts = stop.conflicts.iter();
-        let conflicts = conflicts.filter(|it| is_first || !stop.accepts_consequences(it, winner));
+        let accepts_losses = is_first || winner == Side::Theirs;
+        let conflicts =
+            conflicts.filter(|it| accepts_losses || !stop.accepts_consequences(it, winner));
         let conflicts = Vec::from_iter(conflicts.cloned());
         let decided_count = self.add_choice(stop, &conflicts, winner, true)?;
         if decided_count > 0 {
@@ -147,7 +149,7 @@ impl Merging<'_> {
         let merge = ConflictedMerge { oldest_live_version, ..stop.to_merge(&history) };
         let mut decide_conflicts = || {
             let recovered = merge.list_recovered_rows(conflicts, winner)?;
-            if let count @ 1.. = self.assign_rows(stop, recovered)? {
+            if let count @ 1.. = self.assign_rows(stop, recovered, winner)? {
                 return Ok(count.min(conflicts.len()));
             }
             merge.require_recovery_order(conflicts, winner)?;
@@ -168,7 +170,7 @@ impl Merging<'_> {
             }
             // No choice discards a write at a retired version, or one of the winner's own statements.
             // A later write supersedes it.
-            self.assign_rows(stop, list_winning_cells(&merge, conflicts, winner)?)
+            self.assign_rows(stop, list_winning_cells(&merge, conflicts, winner)?, winner)
         };
         match decide_conflicts() {
             Ok(count @ 1..) => {
@@ -182,9 +184,14 @@ impl Merging<'_> {
         }
     }
 
-    /// Adds a part that makes `assignments`, except for those that were made before, since they did not
+    /// Adds a part that makes `assignments` for `winner`, except for those that were made before, since they did not
     /// end their conflicts. Returns the number of the others.
-    fn assign_rows(&mut self, stop: &Stop, mut assignments: Vec<Assignment>) -> Result<usize> {
+    fn assign_rows(
+        &mut self,
+        stop: &Stop,
+        mut assignments: Vec<Assignment>,
+        winner: Side,
+    ) -> Result<usize> {
         let (history, version) = (self.update.get_history(), stop.get_version());
         assignments.retain(|it| self.drafts[stop.stage].record_assignment(version, it));
         if assignments.is_empty() {
@@ -192,6 +199,10 @@ impl Merging<'_> {
         }
         let changeset = history.record_assignments(&stop.conflicted, version, &assignments)?;
         self.drafts[stop.stage].add_writes(&stop.to_draft_merge(self.update), changeset)?;
+        let merge = stop.to_merge(history);
+        let superseded =
+            merge.list_superseded_writes(version, &assignments, winner.to_opposite())?;
+        self.drafts[stop.stage].record_superseded_writes(superseded);
         Ok(assignments.len())
     }
 

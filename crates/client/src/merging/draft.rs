@@ -81,9 +81,18 @@ impl Draft {
         Ok(())
     }
 
-    /// Returns the writes that the choices discard and keep.
+    /// Records that the writes of a part have superseded `writes`, which therefore count as discarded.
+    pub fn record_superseded_writes(&mut self, writes: Vec<WriteId>) {
+        self.sealed_writes.extend(writes.into_iter().map(|write| (write, false)));
+    }
+
+    /// Returns the writes that the choices discard and keep, and the losses that they accept.
     pub fn create_report(&self) -> WriteReport {
-        let mut report = WriteReport::default();
+        let sealed = self.parts.iter().flat_map(|part| part.accepted_consequences.iter().cloned());
+        let losses =
+            BTreeSet::from_iter(sealed.chain(self.resolution.create_report().accepted_losses));
+        let mut report =
+            WriteReport { accepted_losses: Vec::from_iter(losses), ..Default::default() };
         for (write, is_kept) in self.index_decided_writes() {
             if is_kept { &mut report.kept } else { &mut report.discarded }.push(write);
         }

@@ -39,7 +39,7 @@ pub(crate) use self::undeliverable::{
     keep_undeliverable_commits, list_keeping_branches, list_kept_parts,
 };
 pub(crate) use self::widening::{merge_into_state, widen_branch};
-pub use self::write_listing::{ListedWrite, WriteListing};
+pub use self::write_listing::{AcceptedLoss, ListedWrite, WriteListing};
 use crate::announcement::finish_merge;
 use crate::commit_factory::{CommitFactory, Signature};
 use crate::connections::ConnectionCache;

@@ -26,11 +26,20 @@ use super::stop::Stop;
 use super::{Merging, Side};
 use crate::{Error, Result};
 
+const SIDE_HINT: &str = "choose a side for it with `anabranch resolve --ours|--theirs TABLE KEY...`, and then \
+    repeat the statements, with `anabranch sql` if the merge is complete";
+
 impl Merging<'_> {
     /// Adds the writes of `sql` to the resolution, and returns the number of conflicts that they concern.
     pub(super) fn apply_sql(&mut self, stop: &Stop, sql: &str) -> Result<usize> {
         let (history, version) = (self.update.get_history(), stop.get_version());
         let oldest_live_version = self.get_oldest_live_version(stop);
+        if version < oldest_live_version {
+            let message = format!(
+                "statements cannot resolve a conflict of the retired schema version {version}"
+            );
+            return Err(Error::refuse_with_hint(ErrorCode::SchemaVersion, message, SIDE_HINT));
+        }
         let merge = ConflictedMerge { oldest_live_version, ..stop.to_merge(history) };
         let runs =
             StatementRuns::run(&merge, &stop.conflicts, |rows| self.run_statements(rows, sql))?;
@@ -71,9 +80,6 @@ impl Merging<'_> {
         // The difference that corrects a sum is wrong if another resolution discards an increment.
         draft.resolution.confirm_both_sides(&merge, &corrected_counters)?;
         for changeset in record_writes(&runs, &branch, changes, assigned_cells)? {
-            if version < oldest_live_version {
-                return Err(HistoryError::RetiredVersion(version).into());
-            }
             draft.add_writes(&draft_merge, changeset)?;
         }
         draft.record_decisions(decided.iter().copied());
@@ -200,9 +206,7 @@ fn choose_sides(
 /// Returns the error for statements that write the row of `conflict`, which only a side can decide.
 fn require_side(conflict: &Conflict) -> Error {
     let message = format!("statements cannot resolve this conflict: {}", conflict.message);
-    let hint = "choose a side for it with `anabranch resolve --ours|--theirs TABLE KEY...`, and then \
-        repeat the statements, with `anabranch sql` if the merge is complete";
-    Error::refuse_with_hint(ErrorCode::Usage, message, hint)
+    Error::refuse_with_hint(ErrorCode::Usage, message, SIDE_HINT)
 }
 
 /// Returns the writes that give the rows of `branch` the results of the statements. `branch` differs

@@ -4,7 +4,7 @@ use std::fmt;
 
 use anabranch_history::resolve::WriteReport;
 use anabranch_history::{Branch, CommitId, History, WriteId, WriteTarget};
-use anabranch_table::{SchemaVersion, Value};
+use anabranch_table::{RowId, SchemaVersion};
 use itertools::Itertools;
 
 use super::{NamedRow, name_key};
@@ -31,15 +31,34 @@ impl fmt::Display for ListedWrite {
             Some(column) => write!(formatter, "the update of {column} in")?,
             None => write!(formatter, "the insert, delete or key change of")?,
         }
-        let format_cell =
-            |(name, value): &(_, Value)| format!("{name} = {}", value.to_sql_literal());
         let Self { commit, table, key, .. } = self;
+        write!(formatter, " {table} ({}) by commit {commit:.12}", format_key(key))
+    }
+}
+
+/// A row that a migration drops, rekeys or overwrites because a late write has won a conflict.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AcceptedLoss {
+    /// A version before that migration.
+    pub schema_version: SchemaVersion,
+    /// The table of the row.
+    pub table: String,
+    /// The row's primary key at `schema_version`.
+    pub key: NamedRow,
+}
+
+impl fmt::Display for AcceptedLoss {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let (Self { schema_version, table, .. }, key) = (self, format_key(&self.key));
         write!(
             formatter,
-            " {table} ({}) by commit {commit:.12}",
-            key.iter().map(format_cell).join(", ")
+            "that a migration drops or changes {table} ({key}) of schema version {schema_version}"
         )
     }
+}
+
+fn format_key(key: &NamedRow) -> String {
+    key.iter().map(|(name, value)| format!("{name} = {}", value.to_sql_literal())).join(", ")
 }
 
 /// The writes that a resolution or a revert decides on.
@@ -51,6 +70,8 @@ pub struct WriteListing {
     pub kept: Vec<ListedWrite>,
     /// The writes of a reverted commit that were not in effect before the revert.
     pub skipped: Vec<ListedWrite>,
+    /// The rows whose loss in a migration the resolution has accepted.
+    pub accepted_losses: Vec<AcceptedLoss>,
 }
 
 impl WriteListing {
@@ -72,10 +93,17 @@ impl WriteListing {
                 column: column.and_then(|id| table.get_column(id)).map(|it| it.name.clone()),
             })
         };
+        let name_loss = |(version, row): &(SchemaVersion, RowId)| -> Result<AcceptedLoss> {
+            let schema = history.get_schema(branch, *version)?;
+            let table = schema.require_table(row.table)?;
+            let key = name_key(table, &row.key)?;
+            Ok(AcceptedLoss { schema_version: *version, table: table.name.clone(), key })
+        };
         Ok(Self {
             discarded: report.discarded.iter().map(name_write).try_collect()?,
             kept: report.kept.iter().map(name_write).try_collect()?,
             skipped: report.skipped.iter().map(name_write).try_collect()?,
+            accepted_losses: report.accepted_losses.iter().map(name_loss).try_collect()?,
         })
     }
 
@@ -84,5 +112,6 @@ impl WriteListing {
         self.discarded.extend(later.discarded);
         self.kept.extend(later.kept);
         self.skipped.extend(later.skipped);
+        self.accepted_losses.extend(later.accepted_losses);
     }
 }

@@ -64,12 +64,18 @@ impl MigrateReport {
 impl SyncReport {
     /// Adds the resolution that `error` reports, if there is one, and returns its cause.
     fn take_resolution(&mut self, error: Error) -> Error {
-        let Error::AfterResolution { resolved_conflict_count, discarded_writes, cause } = error
+        let Error::AfterResolution {
+            resolved_conflict_count,
+            discarded_writes,
+            accepted_losses,
+            cause,
+        } = error
         else {
             return error;
         };
         self.resolved_conflict_count += resolved_conflict_count;
         self.writes.discarded.extend(discarded_writes);
+        self.writes.accepted_losses.extend(accepted_losses);
         *cause
     }
 
@@ -80,6 +86,7 @@ impl SyncReport {
             count => Error::AfterResolution {
                 resolved_conflict_count: count,
                 discarded_writes: std::mem::take(&mut self.writes.discarded),
+                accepted_losses: std::mem::take(&mut self.writes.accepted_losses),
                 cause: cause.into(),
             },
         }

@@ -1,8 +1,9 @@
 //! A resolution lists the writes that it discards and keeps, and its choices outlast other work.
 
-use anabranch_client::{ConflictPolicy, ErrorCode, ListedWrite, Side};
+use anabranch_client::{ConflictPolicy, ErrorCode, ListedWrite, SchemaVersion, Side};
 use itertools::Itertools;
 
+use crate::backups::{RECOVER, back_up, push_long_history, restore_backup};
 use crate::scenario::run_scenario;
 use crate::support::{Remote, TestClone, assert_converged, assert_fails};
 
@@ -136,5 +137,107 @@ fn reinsert_does_not_cancel_a_stashed_delete_without_its_cascade() {
         b stop => existence: issues 1
         b choose theirs
         remote SELECT title, comments.id FROM issues JOIN comments ON issue = issues.id => new|7";
+    run_scenario(SCHEMA, ROWS, script);
+}
+
+/// The second migration gives the row another key, whose lineage the retirement releases.
+#[test]
+fn write_of_a_retired_version_that_a_choice_supersedes_is_listed() {
+    let migrations =
+        ["ALTER TABLE issues ADD COLUMN note TEXT", "ALTER TABLE issues REKEY id FROM (name)"];
+    for migration in migrations {
+        let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, name TEXT, title TEXT)";
+        let remote =
+            Remote::start(&[schema, migration], "INSERT INTO issues VALUES (1, 'a', 'old')");
+        let late = remote.create_clone("late");
+        let clone = remote.upgrade_to(2);
+        let late_commit = late.commit_sql("UPDATE issues SET title = 'late'");
+        late.migrate_from_remote();
+        late.sync();
+        let client = remote.cluster.create_client("tracker");
+        client.retire_version("main", SchemaVersion(1), true).unwrap();
+        clone.commit_sql(OURS);
+
+        let writes =
+            clone.repository.sync(None, ConflictPolicy::Choose(Side::Ours)).unwrap().writes;
+        assert_eq!(format_writes(&writes.discarded), "issues 1 title", "{migration}");
+        let ListedWrite { commit, schema_version, .. } = writes.discarded[0];
+        assert_eq!((commit, schema_version), (late_commit, SchemaVersion(1)));
+        assert_eq!(remote.create_clone("fresh").query("SELECT title FROM issues"), "ours");
+    }
+}
+
+#[test]
+fn write_that_a_recovery_supersedes_is_listed() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, body TEXT)";
+    let mut remote = Remote::start(&[schema], "INSERT INTO issues VALUES (1, 'old'), (2, 'old')");
+    back_up(&remote);
+    let mut old = remote.create_clone("old");
+    let commit = old.commit_sql("UPDATE issues SET title = 'older'");
+    old.sync();
+    let mut writer = remote.create_clone("writer");
+    push_long_history(&writer, 1);
+    writer.commit_sql("UPDATE issues SET title = 'newer' WHERE id = 1");
+    writer.sync();
+    let mut recent = remote.create_clone("recent");
+    restore_backup(&mut remote, &mut [&mut old, &mut writer, &mut recent]);
+    recent.push(RECOVER).unwrap();
+    assert_fails(old.push(RECOVER), ErrorCode::Conflict);
+
+    let writes = old.resolve(Side::Theirs, None, &[]).unwrap().writes;
+    assert_eq!(format_writes(&writes.discarded), "issues 1 title");
+    assert_eq!(writes.discarded[0].commit, commit);
+    assert_eq!(old.query("SELECT title FROM issues"), "newer, older");
+}
+
+#[test]
+fn rows_whose_loss_a_policy_accepts_are_listed() {
+    let cleanup = "DELETE FROM issues WHERE title = 'closed'";
+    let remote = Remote::start(&[SCHEMA, cleanup], ROWS);
+    let late = remote.create_clone("late");
+    remote.upgrade_to(2);
+    late.commit_sql("UPDATE issues SET title = 'closed' WHERE id = 1");
+    late.migrate_from_remote();
+
+    let report = late.repository.sync(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+    let expected = [("issues", 1), ("comments", 7)].map(|(table, id)| {
+        serde_json::json!({ "schema_version": 1, "table": table, "key": { "id": id } })
+    });
+    assert_eq!(report.to_json()["accepted_losses"], serde_json::json!(expected));
+    assert_eq!(remote.create_clone("fresh").query("SELECT id FROM issues"), "2");
+}
+
+#[test]
+fn choice_against_an_opposite_resolution_lists_the_write_that_returns() {
+    let remote = Remote::start(&[SCHEMA], ROWS);
+    let [first, second, third] = ["first", "second", "third"].map(|name| remote.create_clone(name));
+    let commits =
+        [(&first, "first"), (&second, "second"), (&third, "third")].map(|(clone, title)| {
+            clone.commit_sql(&format!("UPDATE issues SET title = '{title}' WHERE id = 1"))
+        });
+    first.sync();
+    third.pull(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+    second.repository.sync(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+
+    let writes = third.repository.sync(None, ConflictPolicy::Choose(Side::Ours)).unwrap().writes;
+    let list_commits = |writes: &[ListedWrite]| writes.iter().map(|it| it.commit).collect_vec();
+    assert_eq!(list_commits(&writes.discarded), [commits[1]]);
+    assert_eq!(list_commits(&writes.kept), [commits[0]]);
+    assert_eq!(remote.create_clone("fresh").query("SELECT title FROM issues"), "first, old");
+}
+
+#[test]
+fn choice_against_statements_discards_the_older_writes_beneath_them() {
+    let script = "b commit UPDATE issues SET title = 'older' WHERE id = 1
+        a publish CREATE TABLE labels (id INTEGER PRIMARY KEY)
+        a push UPDATE issues SET title = 'reverted' WHERE id = 1
+        b migrate
+        b pull => conflict
+        b resolve UPDATE issues SET title = 'both' WHERE id = 1
+        a revert HEAD
+        a sync
+        b choose theirs
+        remote SELECT title FROM issues => old, old";
     run_scenario(SCHEMA, ROWS, script);
 }

@@ -4,14 +4,16 @@
 //! columns, along each row's *path*: its key, and the keys of its sources at older versions.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use anabranch_table::{ColumnId, ForeignKeyAction, RowId, SchemaVersion, Snapshot};
 use itertools::Itertools;
 
 use super::choice::Choice;
+use super::sides::Sides;
 use crate::base_view::LineageView;
 use crate::history::get_table;
-use crate::{Conflict, ConflictKind, Result, WriteTarget};
+use crate::{Conflict, ConflictKind, Origin, Result, WriteTarget};
 
 /// The keys and cells that a conflict names.
 #[derive(Default)]
@@ -38,20 +40,21 @@ impl Choice<'_> {
     }
 
     /// The first cause with losing writes loses. If that is a cell, the row's other conflicting cells
-    /// would follow one by one, so they lose with it.
+    /// would follow one by one, so they lose with it. So do the cells of older versions that they
+    /// continue, whose losing values would otherwise return. Increments do not hide each other.
     fn select_named_causes(&self, conflict: &Conflict, rows: &Snapshot) -> Result<Causes> {
-        let (mut losing, mut is_column_decided) = (Vec::<WriteTarget>::new(), false);
+        let mut losing = Vec::<WriteTarget>::new();
         for target in &conflict.causes {
-            // Each column of a `cell` conflict starts with its cell at the conflict's version.
-            is_column_decided &= target.version < conflict.version;
-            let is_selected = losing.first().is_none_or(|first| {
-                first.column.and(target.column).is_some()
-                    && (conflict.kind == ConflictKind::Existence
-                        || (conflict.kind == ConflictKind::Cell && !is_column_decided))
-            });
+            let has_cells = losing.first().is_some_and(|it| it.column.and(target.column).is_some());
+            let is_selected = match conflict.kind {
+                _ if !has_cells => losing.is_empty(),
+                ConflictKind::Cell if target.version < conflict.version => {
+                    !self.sides.read_target(target)?.is_sum()
+                }
+                kind => matches!(kind, ConflictKind::Cell | ConflictKind::Existence),
+            };
             if is_selected && self.has_losing(target)? {
                 losing.push(target.clone());
-                is_column_decided = true;
             }
         }
         let mut causes = Causes { losing, targets: conflict.causes.clone(), parent_action: None };
@@ -180,21 +183,38 @@ impl Choice<'_> {
         Ok(())
     }
 
-    /// Returns the cells and the keys on the path of `row` that one side has written, newest version
-    /// first. With `columns`, the cells are only those from which they are copied.
+    /// Like [`Sides::list_path_targets`], for the versions whose writes can be discarded.
     pub fn list_path_targets(
         &self,
         version: SchemaVersion,
         row: &RowId,
         columns: Option<&[ColumnId]>,
     ) -> Result<(Vec<WriteTarget>, Vec<WriteTarget>)> {
-        let merge = self.sides.merge;
+        self.sides.list_path_targets(
+            self.sides.get_oldest_amendable_version()..=version,
+            row,
+            columns,
+        )
+    }
+}
+
+impl Sides<'_> {
+    /// Returns the cells and the keys on the path of `row` that one side has written, newest version
+    /// first. With `columns`, the cells are only those from which they are copied.
+    pub fn list_path_targets(
+        &self,
+        versions: RangeInclusive<SchemaVersion>,
+        row: &RowId,
+        columns: Option<&[ColumnId]>,
+    ) -> Result<(Vec<WriteTarget>, Vec<WriteTarget>)> {
+        let merge = self.merge;
         let (mut cells, mut keys, mut origins) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut version, mut pending) = (version, vec![(row.clone(), columns.map(Vec::from))]);
-        while self.sides.is_amendable(version) && !pending.is_empty() {
+        let (mut version, mut pending) =
+            (*versions.end(), vec![(row.clone(), columns.map(Vec::from))]);
+        while versions.contains(&version) && !pending.is_empty() {
             let mut sources = BTreeSet::new();
             for (row, columns) in pending {
-                let history = self.sides.read_key(version, &row)?;
+                let history = self.read_key(version, &row)?;
                 let key = WriteTarget::from_key(version, row.clone());
                 let mut written = history.list_updated_columns();
                 written.retain(|column| columns.as_ref().is_none_or(|it| it.contains(column)));
@@ -222,9 +242,12 @@ impl Choice<'_> {
                 }
                 let observed =
                     origins.iter().filter(|it| it.version == version && it.target == row);
-                sources.extend(
-                    observed.map(|it| (it.source.clone(), columns.as_ref().map(|_| Vec::new()))),
-                );
+                for Origin { source, .. } in observed {
+                    let map = &merge.history.get_record(merge.merged, version)?.lineage_map;
+                    let find_column = |&id: &_| map.find_copied_column(row.table, id, source.table);
+                    let columns = columns.as_ref().map(|it| it.iter().filter_map(find_column));
+                    sources.insert((source.clone(), columns.map(Vec::from_iter)));
+                }
             }
             (version, pending) = (SchemaVersion(version.0 - 1), Vec::from_iter(sources));
         }

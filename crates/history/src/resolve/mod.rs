@@ -19,6 +19,7 @@ mod revert;
 mod rounds;
 mod separation;
 mod sides;
+mod superseded;
 mod trials;
 
 use std::borrow::Cow;
@@ -149,6 +150,8 @@ pub struct WriteReport {
     pub kept: Vec<WriteId>,
     /// The writes that a revert has left as they are, because they were not in effect.
     pub skipped: Vec<WriteId>,
+    /// The rows that a migration drops or changes because a late write has won.
+    pub accepted_losses: Vec<(SchemaVersion, RowId)>,
 }
 
 /// The choices of one merge so far.
@@ -181,7 +184,8 @@ impl Resolution {
 
     /// Returns the writes that were in effect on only one side, and that the choices have decided on.
     pub fn create_report(&self) -> WriteReport {
-        let mut report = WriteReport::default();
+        let accepted_losses = self.accepted_consequences.iter().cloned().collect();
+        let mut report = WriteReport { accepted_losses, ..WriteReport::default() };
         self.restores
             .iter()
             .for_each(|(target, restore)| restore.add_to_report(target, &mut report));

@@ -1,6 +1,6 @@
 //! Restores: the amendments after which exactly the remaining commits decide a key or a cell.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use anabranch_table::{Column, RowId, Value};
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::sides::Sides;
 use super::{Resolution, Side, WriteReport};
-use crate::merge::{AmendedWrite, DecodedWrite, TargetHistory, WriteStatus};
+use crate::merge::{DecodedWrite, TargetHistory, WriteStatus};
 use crate::operation::{AUTOMATIC_OPERATION_FLAG, is_automatic_operation};
 use crate::stamp::{Stamp, find_heads};
 use crate::{
@@ -83,19 +83,21 @@ impl Restore {
 
     /// Sets [`Self::writes`] from [`Self::discarded_commits`]. `history` is that of `target`.
     fn amend_writes(&mut self, sides: &Sides, target: &WriteTarget, history: &TargetHistory) {
-        let amended: HashMap<_, _> =
-            history.list_amended().map(|it| (it.target.position, it)).collect();
         let is_merged = |stamp: &Stamp| !sides.is_resolving(stamp);
         let remains = |stamp: &Stamp| is_merged(stamp) && !self.is_discarded(stamp);
+        let count_sides = |write| {
+            let has_write = |side| history.is_effective(write, |it| sides.has_commit(side, it));
+            usize::from(has_write(Side::Ours)) + usize::from(has_write(Side::Theirs))
+        };
+        // An update that neither side has in effect does not return with the loss of its retraction. An
+        // insert does, because that retraction has moved it to another content key.
+        let may_stand = |write| target.column.is_none() || count_sides(write) > 0;
+        let stands = |write| history.is_effective(write, remains) && may_stand(write);
         let (mut writes, mut kept) = (Vec::new(), Vec::new());
         for write in history.list_writes().filter(|write| is_merged(&write.stamp)) {
-            let amended = amended.get(&write.stamp.position).copied();
-            let is_effective = |has_seen: &dyn Fn(&Stamp) -> bool| {
-                has_seen(&write.stamp) && get_status(amended, has_seen) != WriteStatus::Retracted
-            };
-            let is_contested = is_effective(&|it| sides.has_commit(Side::Ours, it))
-                != is_effective(&|it| sides.has_commit(Side::Theirs, it));
-            match (is_effective(&remains), get_status(amended, is_merged)) {
+            let (amended, is_contested) = (history.find_amended(write), count_sides(write) == 1);
+            let status = amended.map_or(WriteStatus::Live, |it| it.get_status_in_view(is_merged));
+            match (stands(write), status) {
                 // If both sides have moved an insert, one retraction must supersede theirs.
                 (false, WriteStatus::Retracted) if !is_contested => {
                     let mut amendments = amended.into_iter().flat_map(|it| it.get_amendments());
@@ -120,22 +122,18 @@ impl Restore {
         if writes.is_empty() {
             // The resolving commit must be a head of the target, to meet a concurrent amendment.
             let amendments = history.list_writes().flat_map(|write| {
-                let amended = amended.get(&write.stamp.position).into_iter();
+                let amended = history.find_amended(write).into_iter();
                 amended.flat_map(|it| it.get_amendments()).map(move |it| (write, it))
             });
             let newest = amendments.filter(|it| remains(&it.1.0)).max_by_key(|it| it.1.0.position);
-            writes.extend(newest.map(|(write, &(_, kind))| {
-                let is_retracted = kind == AmendmentKind::Retract;
-                let kind = if is_retracted { kind } else { AmendmentKind::Confirm };
+            writes.extend(newest.map(|(write, _)| {
+                let kind =
+                    if stands(write) { AmendmentKind::Confirm } else { AmendmentKind::Retract };
                 RestoredWrite { is_contested: false, ..RestoredWrite::new(write, target, kind) }
             }));
         }
         self.writes = writes;
     }
-}
-
-fn get_status(amended: Option<&AmendedWrite>, has_seen: impl Fn(&Stamp) -> bool) -> WriteStatus {
-    amended.map_or(WriteStatus::Live, |it| it.get_status_in_view(has_seen))
 }
 
 /// What a choice discards from one key or cell.

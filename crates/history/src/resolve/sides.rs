@@ -100,9 +100,13 @@ impl Sides<'_> {
         !self.is_resolving(stamp) && self.find_side(stamp) != Some(side.to_opposite())
     }
 
+    pub fn get_oldest_amendable_version(&self) -> SchemaVersion {
+        self.merge.oldest_live_version.max(self.merge.branch.first_live_version)
+    }
+
     /// Returns whether an amendment of a write at `version` can be delivered.
     pub fn is_amendable(&self, version: SchemaVersion) -> bool {
-        version >= self.merge.oldest_live_version.max(self.merge.branch.first_live_version)
+        version >= self.get_oldest_amendable_version()
     }
 
     /// Returns the writes to `row` and its cells on which the sides can differ.

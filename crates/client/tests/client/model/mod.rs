@@ -28,14 +28,9 @@ type Counts = BTreeMap<String, usize>;
 const MIGRATION_EFFECT: &str = "an unrelated migration has an effect";
 
 const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    (24, "superseded_retired_write_is_not_listed", "lost write"),
-    (141, "hint_of_sql_at_retired_version_loops", "stranded clone"),
-    (177, "theirs_stops_at_consequence", "refused theirs"),
     (192, "late_delete_meets_no_reinsert", MIGRATION_EFFECT),
-    (299, "ours_reveals_overwritten_write_of_loser", "visible loser of a conflict"),
     (355, "choice_restores_reverted_identical_row", "wrong event count"),
     (966, "choice_spares_write_of_newer_version", MIGRATION_EFFECT),
-    (1101, "superseded_retired_write_is_not_listed", "lost write"),
     (1344, "obsolete_conflict_of_older_version", MIGRATION_EFFECT),
 ];
 
@@ -62,15 +57,19 @@ fn run_plans(plans: &[Plan]) -> Result<Counts, String> {
 fn shorten_failure(mut plans: Vec<Plan>, mut failure: String) -> String {
     let is_shared =
         |action: &action::Action| !matches!(action.command, Command::InsertMigration(_));
-    for index in (0..plans[0].actions.len()).rev() {
-        let mut shorter = plans.clone();
-        for plan in &mut shorter {
-            plan.actions.remove(plan.actions.iter().positions(is_shared).nth(index).unwrap());
-        }
-        if let Err(other) = run_plans(&shorter)
-            && get_failure_kind(&other) == get_failure_kind(&failure)
-        {
-            (plans, failure) = (shorter, other);
+    for length in [8, 3, 1] {
+        for start in (0..plans[0].actions.len()).step_by(length).rev() {
+            let mut shorter = plans.clone();
+            for plan in &mut shorter {
+                let indexes = plan.actions.iter().positions(is_shared).skip(start).take(length);
+                indexes.collect_vec().into_iter().rev().for_each(|it| _ = plan.actions.remove(it));
+            }
+            if !shorter[0].actions.is_empty()
+                && let Err(other) = run_plans(&shorter)
+                && get_failure_kind(&other) == get_failure_kind(&failure)
+            {
+                (plans, failure) = (shorter, other);
+            }
         }
     }
     failure
@@ -88,7 +87,10 @@ fn random_commands_never_lose_repeat_or_strand_a_write() {
 #[test]
 fn commands_that_need_a_hint_or_met_a_fixed_bug_pass() {
     run_seeds(
-        vec![113, 160, 303, 1184, 1324, 1372, 1392, 1726, 1834, 1932, 2051, 2123, 2571, 3179],
+        vec![
+            113, 141, 160, 177, 299, 303, 447, 908, 1101, 1184, 1324, 1372, 1392, 1726, 1834, 1932,
+            2051, 2123, 2571, 3179,
+        ],
         |seed| run_plans(&create_plans(seed)),
     );
 }

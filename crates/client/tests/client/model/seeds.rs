@@ -40,7 +40,7 @@ pub fn describe_failure(failure: String, minimize: impl FnOnce(String) -> String
 /// A seed that fails because of an open bug, the name of that bug, and the kind of the failure.
 pub type ExpectedFailure = (u64, &'static str, &'static str);
 
-/// Returns the range `FIRST..END` in the environment variable `name`. Without it, returns those of
+/// Returns the seeds in the environment variable `name`, such as `3,10..20`. Without it, returns those of
 /// `default` that are not in `expected_failures`.
 pub fn list_seeds(
     name: &str,
@@ -50,8 +50,11 @@ pub fn list_seeds(
     let Ok(text) = std::env::var(name) else {
         return default.filter(|seed| expected_failures.iter().all(|it| it.0 != *seed)).collect();
     };
-    let (start, end) = text.split_once("..").unwrap_or_else(|| panic!("{name} must be FIRST..END"));
-    (start.parse().unwrap()..end.parse().unwrap()).collect()
+    let parse_range = |text: &str| match text.split_once("..") {
+        Some((start, end)) => start.parse().unwrap()..end.parse().unwrap(),
+        None => text.parse().map(|seed: u64| seed..seed + 1).unwrap(),
+    };
+    text.split(',').flat_map(parse_range).collect()
 }
 
 /// Panics unless each of `expected_failures` still fails in its way.

@@ -278,13 +278,21 @@ impl User<'_> {
             // The method must not depend on which other conflicts are listed with those of cells.
             let script: String =
                 conflicts.iter().filter_map(|it| format_resolution(it, side)).collect();
-            let is_sql = matches!(self.resolution, Resolution::Sql(_)) && !script.is_empty();
+            let mut is_sql = matches!(self.resolution, Resolution::Sql(_)) && !script.is_empty();
             let mut result = if is_sql {
                 self.record.add_event("resolve --sql", &script);
                 self.clone.resolve_with_sql(&script)
             } else {
                 self.clone.resolve(side, Some(table), &[])
             };
+            // Statements cannot write a retired version.
+            if let Err(error) = &result
+                && error.get_code() == ErrorCode::SchemaVersion
+                && error.get_hint().is_some_and(|it| it.starts_with("choose a side"))
+            {
+                self.record.add_event("refused resolve --sql", error);
+                (is_sql, result) = (false, self.clone.resolve(side, Some(table), &[]));
+            }
             let mut winner = side;
             // A side can be impossible, as when a migration drops its row. The hint names the other.
             if let Err(error) = &result

@@ -42,8 +42,6 @@ const EXPECTED_FAILURES: &[(Mix, u64, &str)] = &[
     (Mix::HOSTILE, 14613, "the engine misses a conflict of the rule 'other row'"),
     (Mix::HOSTILE, 30566, "two rows have event"),
     (Mix::HOSTILE, 35656, "a write to note.event_id was lost without being seen or listed"),
-    (Mix::RESOLUTIONS, 240, "a choice restored a write that neither side had in effect"),
-    (Mix::RESOLUTIONS, 279, "a choice restored a write that neither side had in effect"),
     (Mix::RESOLUTIONS, 1498, "the engine misses a conflict of the rule 'reference'"),
     (Mix::RESOLUTIONS, 13902, "the engine misses a conflict of the rule 'undone'"),
     (Mix::RESOLUTIONS, 19793, "the oracle's rows differ from what their authors meant"),

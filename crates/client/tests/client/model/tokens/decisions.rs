@@ -81,7 +81,7 @@ pub fn find_listed_changes(
 }
 
 pub fn format_listing(listing: &WriteListing) -> String {
-    let WriteListing { discarded, kept, skipped } = listing;
+    let WriteListing { discarded, kept, skipped, .. } = listing;
     let lists = [("discarded", discarded), ("kept", kept), ("skipped", skipped)];
     let lines = lists.into_iter().flat_map(|(name, writes)| {
         writes.iter().map(move |write| format!("\n      {name} {write}"))

@@ -30,7 +30,8 @@ against a TIMESTAMP is respelled at run time. A new migration fails on such text
 
 ## Cost
 
-One more function call for such a bound. In a CHECK constraint, and when a late commit brings it to a published migration, such text still precedes its day.
+One more function call for such a bound. In a CHECK constraint, and when a late commit brought it to a published migration, such text still preceded its day.
+[A dialect for stored texts](dialect-of-stored-sql.md) fixed that, and replaced the failure of a new migration.
 
 ## Tests
 

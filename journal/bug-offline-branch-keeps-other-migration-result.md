@@ -22,14 +22,17 @@ Later, the branch was kept from computing the migration at all. A store keeps th
 irreproducible there, or is published and has no verdict. Refusing every published migration offline would have broken offline work, and a clone cannot tell which release published one.
 A missing or torn file only refuses, so it is never synced. Each reply about `main` costs one more open and read.
 
+That still let a branch compute a file which 0.1.0 had published after the clone's last contact. Any reply to this release comes from a remote that no longer runs 0.1.0,
+so the verdicts of one reply are complete forever. Without any, a branch now refuses every file offline. `main` still computes it, and copies the published result at its next sync.
+A branch that starts from it in between is refused the merge of `main` by the verdict alone.
+
 ## Attempts that failed
 
 See `bug-local-source-recomputes-irreproducible-migration.md`.
 
 ## Cost
 
-A branch that computes the file before the clone knows of its publication reads, until that merge, the result of this release. The check is skipped if the clone lacks the log back to the fork, if the branch has
-a graft or no longer holds the version, and for tables that its own older commits affect. If the results differ, a merge reads the branch's log
+A clone must reach its remote once after the upgrade, before a branch can migrate offline. If the results differ, a merge reads the branch's log
 backward until its commits explain that.
 
 ## Tests

@@ -41,8 +41,8 @@ Reading `metadata ->> 'n' > $1` as text would have silently changed a program th
 
 ## Cost
 
-A comparison of JSON parses both documents and uses no index. In a stored text, what depends on the data keeps SQLite's meaning: whole columns are equal by their text, `->>` gives 1
-for `true` inside a concatenation, and `ILIKE` with a pattern from a column is `LIKE`. Django's `contains` ignores ASCII case, and its `icontains` does not fold other letters,
+A comparison of JSON parses both documents and uses no index. In a stored text, what depended on the data kept SQLite's meaning, until
+[stored texts got a dialect](dialect-of-stored-sql.md). Django's `contains` ignores ASCII case, and its `icontains` does not fold other letters,
 because `LIKE` and `upper` are SQLite's.
 
 ## Tests

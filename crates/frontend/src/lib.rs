@@ -17,6 +17,7 @@
 //! | Find the names that denote a table or a column | [`find_occurrences`] |
 //! | Parse other statements | [`tokenize`], [`TokenReader`] |
 
+mod dialect;
 mod error;
 pub mod limits;
 mod operators;
@@ -30,6 +31,7 @@ mod text;
 mod tree;
 mod typing;
 
+pub use dialect::{get_stored_role, has_equal_rows, mark_translated, strip_marker};
 pub use error::StatementError;
 pub use operators::{
     CompoundOperator, ConflictPolicy, DmlVerb, Frame, FrameBound, FrameUnit, JoinKind, Operator,
@@ -40,9 +42,8 @@ pub use printer::{
 };
 pub use reads::{Clauses, ColumnReads, find_clause_reads, find_reads, find_value_reads};
 pub use resolver::{
-    Action, Catalog, Resolved, SchemaObject, ViewCache, check_new_expression, find_occurrences,
-    resolve_check, resolve_constant, resolve_default, resolve_query, resolve_statement,
-    resolve_stored_check,
+    Action, Catalog, Resolved, SchemaObject, ViewCache, find_occurrences, resolve_check,
+    resolve_constant, resolve_default, resolve_query, resolve_statement, resolve_stored_check,
 };
 pub use runtime::{
     CAST_FUNCTION, CHARACTER_CAST, CHARGE_FUNCTION, CHECK_CAST_FUNCTION, CLOCK_FUNCTION, DATE_CAST,
@@ -50,8 +51,8 @@ pub use runtime::{
     JSON_FIELD_FUNCTION, JSON_KEY_FUNCTION, JSON_MERGE_FUNCTION, JSON_NULLIF_FUNCTION,
     JSON_TEXT_FUNCTION, JSONB_CAST, KEY_COLUMN, LOCAL_TIME_CAST, NORMALIZE_FUNCTION, NUMERIC_CAST,
     PACK_FUNCTION, POSIX_MATCH_FUNCTION, SOURCE_TABLE, SPELLING_FUNCTION, TIME_ARGUMENT_CAST,
-    TIME_BOUND_CAST, TIME_SEPARATOR_CAST, VALID_TIME_CAST, find_cast_difference, get_table_name,
-    is_invalid_time, is_time_bound, normalize_text,
+    TIME_BOUND_CAST, TIME_SEPARATOR_CAST, find_cast_difference, get_table_name, is_invalid_time,
+    is_time_bound, normalize_text,
 };
 pub use text::{
     Lexer, Token, TokenEdits, TokenKind, TokenReader, contains_phrase, get_source_text, is_keyword,

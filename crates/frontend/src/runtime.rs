@@ -18,7 +18,7 @@ pub const CAST_FUNCTION: &str = "anabranch_cast";
 pub const DATE_CAST: &str = "DATE";
 /// The target of a cast that yields a REAL, and fails if that would round an integer.
 pub const NUMERIC_CAST: &str = "NUMERIC";
-/// The names of the types that only a statement tells from REAL, TEXT, JSON and TIMESTAMP.
+/// The names of the types that only a translated text tells from REAL, TEXT, JSON and TIMESTAMP.
 pub const FLOAT4_CAST: &str = "FLOAT4";
 /// See [`FLOAT4_CAST`].
 pub const CHARACTER_CAST: &str = "CHARACTER";
@@ -34,9 +34,6 @@ pub const TIME_ARGUMENT_CAST: &str = "TIME ARGUMENT";
 /// The target of a cast that respells text for which [`is_invalid_time`] holds, so that it sorts among
 /// the times of its day. It leaves any other value as it is.
 pub const TIME_SEPARATOR_CAST: &str = "TIME SEPARATOR";
-/// The target of a cast that fails for text for which [`is_invalid_time`] holds, and otherwise returns
-/// its operand. Only a new migration has it.
-pub const VALID_TIME_CAST: &str = "VALID TIME";
 /// The function `(value)` that replaces `'now'` by the time at which the statement first did so.
 pub const CLOCK_FUNCTION: &str = "anabranch_clock";
 /// The function `(value, type)` that implements [`Operator::Normalize`](crate::Operator::Normalize).

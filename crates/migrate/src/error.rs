@@ -58,6 +58,11 @@ pub enum MigrateError {
         /// How to write the statement instead.
         hint: &'static str,
     },
+    /// The meaning of a new file depends on its dialect, and it names none. See [`crate::Plan::compile_in_dialect`].
+    #[error(
+        "its comparisons of JSON values or times, or its PostgreSQL syntax, meant something else in release 0.2.0"
+    )]
+    MissingDialect,
     /// The default of a column is no value of the column's type.
     #[error("the default {default:.100} does not fit column {column}: {cause}")]
     InvalidDefault {
@@ -160,7 +165,9 @@ impl MigrateError {
         match self {
             Self::Statement { cause, .. } => cause.get_code(),
             Self::Nondeterministic { .. } => ErrorCode::Nondeterministic,
-            Self::Unsupported { .. } | Self::Uncompilable { .. } => ErrorCode::Sql,
+            Self::Unsupported { .. } | Self::Uncompilable { .. } | Self::MissingDialect => {
+                ErrorCode::Sql
+            }
             Self::RowsRejected { .. } | Self::InvalidDefault { .. } => ErrorCode::Constraint,
             Self::VersionMismatch { .. } | Self::ChainMismatch { .. } => ErrorCode::SchemaVersion,
             Self::OutdatedRun(_) => ErrorCode::UnsupportedFormat,
@@ -182,6 +189,7 @@ impl MigrateError {
         match self {
             Self::Statement { cause, .. } => cause.get_hint(),
             Self::Nondeterministic { hint, .. } | Self::Unsupported { hint, .. } => Some(hint),
+            Self::MissingDialect => Some("start the file with `PRAGMA anabranch_dialect = 2;`"),
             Self::InvalidDefault { .. } => Some(
                 "write a default of the column's type; before a change of the type, run ALTER COLUMN \
                  ... DROP DEFAULT, because USING converts only the rows",
@@ -211,6 +219,14 @@ impl MigrateError {
                 SqlError::Syntax(_) | SqlError::UnknownTable(_) | SqlError::UnknownColumn(_),
             ) => true,
             _ => false,
+        }
+    }
+
+    /// Returns whether this is [`Self::MissingDialect`], with or without a location.
+    pub fn is_missing_dialect(&self) -> bool {
+        match self {
+            Self::Statement { cause, .. } => cause.is_missing_dialect(),
+            error => matches!(error, Self::MissingDialect),
         }
     }
 

@@ -7,7 +7,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `file`, `undo_sections`, `ddl` | Files, the chain hash and DDL syntax |
+//! | `file`, `dialect`, `undo_sections`, `ddl` | Files, the chain hash and DDL syntax |
 //! | `analysis`, `rules` | Determinism of a resolved query, and the rows that it depends on |
 //! | `compile`, `step` | From statements to steps |
 //! | `execute` | One step, in bulk or by propagation |
@@ -18,6 +18,7 @@ mod analysis;
 mod compile;
 mod data_flow;
 mod ddl;
+mod dialect;
 mod error;
 mod execute;
 mod file;
@@ -35,6 +36,7 @@ mod undo_sections;
 
 pub use data_flow::{DataFlow, PositionalKey, UntracedSources};
 pub use ddl::format_identifier;
+pub use dialect::Dialect;
 pub use error::{MigrateError, Result, RowFailure};
 pub use execute::SourceSets;
 pub use file::{MigrationFile, compute_chain_hash, read_migration_directory};

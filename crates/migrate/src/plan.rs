@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_base::{HASH_LENGTH, Hasher};
-use anabranch_frontend::VALID_TIME_CAST;
 use anabranch_table::{
     CanonicalTables, ChainHash, Column, RootHash, RowId, Schema, Snapshot, TableId,
 };
@@ -410,17 +409,11 @@ impl Plan {
         })))
     }
 
-    /// Returns whether this plan rejects rows that the one of [`Plan::compile_applied`] converts or compares.
+    /// Returns whether this plan rejects rows that the one of [`Plan::compile_applied`] converts.
     /// Where both succeed, their runs are equal.
     pub fn has_strict_conversions(&self) -> bool {
         let mut producers = self.steps.iter().flat_map(Step::list_producers);
-        producers.any(|producer| {
-            producer.validation == Validation::RejectLostDigits
-                || producer
-                    .query
-                    .as_ref()
-                    .is_some_and(|it| it.printed.sql.contains(VALID_TIME_CAST))
-        })
+        producers.any(|producer| producer.validation == Validation::RejectLostDigits)
     }
 
     /// Returns the paths that the input rows took in `run`.

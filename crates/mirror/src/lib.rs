@@ -41,5 +41,5 @@ pub use range::{MissingHistory, VersionRange};
 pub use remote::RemoteLog;
 pub use run_cache::{CachedRun, RunCache, find_upgrades};
 pub use store::{MirrorStore, get_scratch_directory};
-pub use verdicts::{Verdicts, read_verdicts};
+pub use verdicts::{Verdicts, list_verdicts, read_verdicts};
 pub use warning::{Warning, WarningCallback};

@@ -15,22 +15,26 @@ use crate::MirrorStore;
 /// For each version of the default branch, its chain hash and whether its migration is reproducible.
 pub type Verdicts = Vec<(ChainHash, bool)>;
 
-/// Returns the verdicts in the last reply about the default branch that a user of `store` has received.
-pub fn read_verdicts(store: &MirrorStore, database_id: DatabaseId) -> Verdicts {
+/// Returns the verdicts in the last reply about the default branch that a user of `store` has received, if any.
+pub fn read_verdicts(store: &MirrorStore, database_id: DatabaseId) -> Option<Verdicts> {
     let bytes = store.chunks.get_file_system().read_file(&get_path(store, database_id));
     let record = bytes.ok().and_then(|bytes| decode_prefix("verdicts", &bytes).ok());
     let is_intact =
         |(verdicts, hash): &(Verdicts, [u8; HASH_LENGTH])| compute_hash(&encode(verdicts)) == *hash;
-    record.filter(is_intact).map(|(verdicts, _)| verdicts).unwrap_or_default()
+    record.filter(is_intact).map(|(verdicts, _)| verdicts)
 }
 
-/// Stores the verdicts of `reply`, which describes the default branch.
-pub(crate) fn write_verdicts(store: &MirrorStore, reply: &SyncReply) -> Option<()> {
+/// Returns the verdicts of `reply`, which describes the default branch.
+pub fn list_verdicts(reply: &SyncReply) -> Verdicts {
     let is_reproducible =
         |version| !reply.irreproducible_versions.contains(&SchemaVersion(version));
     let versions = (1..).zip(&reply.chain);
-    let verdicts: Verdicts =
-        versions.map(|(version, info)| (info.chain_hash, is_reproducible(version))).collect();
+    versions.map(|(version, info)| (info.chain_hash, is_reproducible(version))).collect()
+}
+
+/// Stores the verdicts of `reply`.
+pub(crate) fn write_verdicts(store: &MirrorStore, reply: &SyncReply) -> Option<()> {
+    let verdicts = list_verdicts(reply);
     let bytes = encode(&(&verdicts, compute_hash(&encode(&verdicts))));
     let path = get_path(store, reply.database_id);
     let file = store.chunks.get_file_system().open(&path, OpenMode::OpenOrCreate).ok()?;

@@ -116,8 +116,8 @@ impl CheckEvaluator {
 
 /// Returns whether `expression` may call a function whose time is the product of two lengths.
 fn may_search_text(expression: &str) -> bool {
-    const NAMES: [&str; 8] =
-        ["like", "glob", "instr", "replace", "trim", "ltrim", "rtrim", "unhex"];
+    const NAMES: [&str; 9] =
+        ["like", "ilike", "glob", "instr", "replace", "trim", "ltrim", "rtrim", "unhex"];
     let mut words = expression.split(|it: char| !it.is_alphanumeric() && it != '_');
     words.any(|word| NAMES.iter().any(|name| word.eq_ignore_ascii_case(name)))
 }

@@ -35,7 +35,7 @@ mod violation;
 pub use anabranch_frontend::{
     ConflictPolicy, DmlVerb, KEY_COLUMN, SOURCE_TABLE, StatementError, Token, TokenEdits,
     TokenKind, TokenReader, contains_phrase, get_source_text, quote_identifier, split_list,
-    split_statements, tokenize,
+    split_statements, strip_marker, tokenize,
 };
 pub use deterministic::{DeterministicEngine, QueryInfo, QueryLimits, RowSelection, SourceRows};
 pub use engine::{Engine, InterruptHandle, describe_views, require_synced_table};

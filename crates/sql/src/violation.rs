@@ -41,7 +41,8 @@ pub(crate) fn create_check_violation(
     key: &Key,
     cause: Option<SqlError>,
 ) -> Violation {
-    let (name, expression, row) = (&check.name, &check.expression, table.format_key(key));
+    let (name, expression, row) =
+        (&check.name, crate::strip_marker(&check.expression), table.format_key(key));
     let mut message =
         format!("CHECK constraint failed: {name} ({expression}) in {} with {row}", table.name);
     message.extend(cause.map(|cause| format!(": {cause}")));

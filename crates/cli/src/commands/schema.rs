@@ -2,6 +2,7 @@
 
 use anabranch_migrate::format_identifier;
 use anabranch_sql::SqlError;
+use anabranch_sql::strip_marker;
 use anabranch_table::{
     Column, ColumnId, ContentKey, DuplicateRule, ForeignKey, Schema, TableSchema, View,
 };
@@ -60,7 +61,11 @@ fn format_columns(table: &TableSchema, columns: &[ColumnId]) -> String {
 fn format_view(view: &View) -> String {
     let columns = view.column_names.iter().map(|name| format_identifier(name)).join(", ");
     let columns = if columns.is_empty() { columns } else { format!(" ({columns})") };
-    format!("CREATE VIEW {}{columns} AS {};", format_identifier(&view.name), view.query)
+    format!(
+        "CREATE VIEW {}{columns} AS {};",
+        format_identifier(&view.name),
+        strip_marker(&view.query)
+    )
 }
 
 fn format_table(schema: &Schema, table: &TableSchema) -> String {
@@ -74,7 +79,7 @@ fn format_table(schema: &Schema, table: &TableSchema) -> String {
         items.push(format!(
             "CONSTRAINT {} CHECK ({})",
             format_identifier(&check.name),
-            check.expression
+            strip_marker(&check.expression)
         ));
     }
     items
@@ -97,7 +102,7 @@ fn format_column(column: &Column) -> String {
     let clauses = [
         Some(format!("{} {}", format_identifier(&column.name), column.column_type)),
         (!column.is_nullable).then(|| "NOT NULL".to_owned()),
-        column.default.as_ref().map(|expression| format!("DEFAULT {expression}")),
+        column.default.as_ref().map(|expression| format!("DEFAULT {}", strip_marker(expression))),
         column.merge_rule.map(|rule| format!("MERGE {rule:?}").to_uppercase()),
     ];
     clauses.into_iter().flatten().join(" ")

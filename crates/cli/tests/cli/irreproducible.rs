@@ -345,9 +345,13 @@ fn branch_that_has_computed_an_irreproducible_migration_offline_does_not_merge_m
             let clone = connect_clone(fixture, url, database, "old");
             // The remaining unpushed commit writes no input of the migration.
             clone.run_json(&["reset", "--hard", "HEAD~2"]);
-            clone.run_json(&["switch", "-c", "task"]);
             clone.run_json(&["remote", "set-url", "origin", &format!("{url}/absent")]);
-            clone.run_json(&["migrate", "--from", &format!("{database}.migrations")]);
+            let migrate = ["migrate", "--from", &format!("{database}.migrations")];
+            clone.run_json(&["switch", "-c", "offline"]);
+            clone.expect_error(&migrate, "unavailable");
+            clone.run_json(&["switch", "main"]);
+            clone.run_json(&migrate);
+            clone.run_json(&["switch", "-c", "task"]);
             clone.run_json(&["remote", "set-url", "origin", &format!("{url}/{database}")]);
             clone.run_json(&["sql", "INSERT INTO notes (id) VALUES ('task')", "--commit", "Task"]);
             assert_ne!(query_csv(&clone, query), published_rows);

@@ -109,6 +109,11 @@ pub(crate) fn create_clone(
             (state.branch_name, state.branch) = (branch_name, branch);
             state.working_set = working_set;
         })?;
+    if remote.get_name() != DEFAULT_BRANCH {
+        // The store keeps the verdicts of this reply, without which the branch cannot migrate offline.
+        remote.upstream = Upstream::new(DEFAULT_REMOTE, DEFAULT_BRANCH);
+        remote.request_status(&storage.get_stores()).ok();
+    }
     connections.insert_client(remote.client);
     announce_clone(&storage, connections);
     Ok(storage)

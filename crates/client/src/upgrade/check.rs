@@ -9,7 +9,7 @@ use anabranch_migrate::{MigrationFile, Plan, StepDescription, SyncedInput, Undec
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot};
 use serde::Serialize;
 
-use super::{MAX_DROPPED_ROW_COUNT, get_migration_branch, list_unapplied_files};
+use super::{MAX_DROPPED_ROW_COUNT, get_migration_branch, list_unapplied_files, select_dialects};
 use crate::connections::ConnectionCache;
 use crate::remote::require_common_chain;
 use crate::storage::{CloneStorage, Workspace};
@@ -74,7 +74,7 @@ pub(crate) fn check_migrations(
     if should_run {
         workspace.require_full_clone("run a migration on all rows")?;
     }
-    let files = list_unapplied_files(&workspace, files)?;
+    let files = select_dialects(storage, &workspace, list_unapplied_files(&workspace, files)?)?;
     let mut schema = Arc::clone(&workspace.get_snapshot()?.schema);
     let is_on_remote = |plan: &Plan| {
         let chain = fetch_remote_chain(connections, &workspace).ok().flatten();

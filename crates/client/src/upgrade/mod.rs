@@ -10,6 +10,7 @@ mod apply;
 mod branch_local_tables;
 mod check;
 mod common_ancestor;
+mod dialect;
 mod local_tables;
 mod older_local_tables;
 mod reassigned_keys;
@@ -21,8 +22,8 @@ use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
-use anabranch_migrate::{MigrationFile, compute_chain_hash};
-use anabranch_mirror::{RunCache, Verdicts, VersionRange, read_verdicts};
+use anabranch_migrate::{Dialect, MigrationFile, compute_chain_hash};
+use anabranch_mirror::{RunCache, Verdicts, VersionRange, list_verdicts, read_verdicts};
 use anabranch_protocol::{DEFAULT_BRANCH, Migrations};
 use anabranch_table::SchemaVersion;
 
@@ -32,6 +33,7 @@ use self::apply::apply_migration;
 pub(crate) use self::branch_local_tables::{keep_local_writes, prepare_local_tables};
 pub(crate) use self::check::check_migrations;
 pub use self::check::{CheckedMigration, RowCountChange};
+use self::dialect::select_dialects;
 pub(crate) use self::local_tables::{BranchVersions, report_omissions};
 pub(crate) use self::renumbered::merge_renumbered_work;
 pub(crate) use self::switch::{apply_ddl, migrate_workspace};
@@ -109,7 +111,7 @@ pub(crate) fn migrate_clone(
 ) -> Result<MigrateReport> {
     let workspace = storage.load_workspace()?;
     let PendingMigrations { mut files, remote } =
-        list_pending_migrations(connections, &workspace, source, false)?;
+        list_pending_migrations(storage, connections, &workspace, source, false)?;
     let newest = files.last().map_or(workspace.get_version(), |file| file.version);
     let target = target.unwrap_or(newest);
     if target > newest {
@@ -164,7 +166,7 @@ pub(crate) fn prepare_migration(
 ) -> Result<Option<SchemaVersion>> {
     let workspace = storage.load_workspace()?;
     let PendingMigrations { files, remote } =
-        list_pending_migrations(connections, &workspace, source, true)?;
+        list_pending_migrations(storage, connections, &workspace, source, true)?;
     let Some(file) = files.first() else { return Ok(None) };
     // A lazy clone takes the remote's result when it migrates.
     if workspace.state.mode.is_lazy {
@@ -203,6 +205,7 @@ pub(crate) fn get_migration_status(workspace: &Workspace) -> Result<MigrationSta
 }
 
 fn list_pending_migrations(
+    storage: &CloneStorage,
     connections: &ConnectionCache,
     workspace: &Workspace,
     source: MigrationSource,
@@ -210,7 +213,9 @@ fn list_pending_migrations(
 ) -> Result<PendingMigrations> {
     match source {
         MigrationSource::Files(files) => {
-            Ok(PendingMigrations { files: list_unapplied_files(workspace, files)?, remote: None })
+            let files =
+                select_dialects(storage, workspace, list_unapplied_files(workspace, files)?)?;
+            Ok(PendingMigrations { files, remote: None })
         }
         MigrationSource::Branch(name) => {
             let checkout = RevisionReader::new(workspace, connections).check_out(name)?;
@@ -272,8 +277,8 @@ fn require_reproducible(
 }
 
 /// Fails if a branch other than `main` is to compute one of `files`, although the remote's `main` has
-/// published it as irreproducible. If the remote does not answer, its last stored verdicts apply, and
-/// a version that it has published without one is refused.
+/// published it as irreproducible. If the remote does not answer, its last stored verdicts apply. Without
+/// any, an earlier release can have published each of `files` since the clone's last contact.
 fn require_reproducible_on_main(
     storage: &CloneStorage,
     workspace: &Workspace,
@@ -284,47 +289,34 @@ fn require_reproducible_on_main(
     let Some(Upstream { remote, .. }) = upstream else { return Ok(()) };
     let fetch_verdicts = || -> Result<Verdicts> {
         let main = Upstream::new(remote, DEFAULT_BRANCH);
-        let main =
+        let mut main =
             create_short_timeout_connections(storage).get_anonymous_branch(stores, state, main)?;
-        let migrations = main.client.get_migrations(main.get_name(), workspace.get_version())?;
-        let is_reproducible = |it| !migrations.irreproducible_versions.contains(&SchemaVersion(it));
-        Ok((1..)
-            .zip(&migrations.chain)
-            .map(|(it, info)| (info.chain_hash, is_reproducible(it)))
-            .collect())
+        Ok(list_verdicts(&main.request_status(stores)?))
     };
-    let (verdicts, published_version) = match fetch_verdicts() {
-        Ok(verdicts) => (verdicts, SchemaVersion(0)),
-        Err(_) => {
-            let database_id = state.remotes.get(remote).and_then(|config| config.database_id);
-            let verdicts = database_id.map(|id| read_verdicts(&stores.mirror_store, id));
-            let main = workspace.read_saved_branches()?.0.remove(DEFAULT_BRANCH);
-            let version = main.map(|it| it.published_version.max(it.progress.upstream_version));
-            (verdicts.unwrap_or_default(), version.unwrap_or_default())
-        }
+    let Some(verdicts) = fetch_verdicts().ok().or_else(|| read_remote_verdicts(workspace, remote))
+    else {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::Unavailable,
+            "the remote has yet to tell this release which migrations it reproduces, and does not answer",
+            format!(
+                "repeat the command when it answers, or continue on the branch {DEFAULT_BRANCH}"
+            ),
+        ));
     };
-    let (source, mut chain_hash) =
-        (format!("{remote}/{DEFAULT_BRANCH}"), workspace.get_head().get_chain_hash());
+    let mut chain_hash = workspace.get_head().get_chain_hash();
     for file in files {
         chain_hash = compute_chain_hash(&chain_hash, file)?;
         if verdicts.contains(&(chain_hash, false)) {
+            let source = format!("{remote}/{DEFAULT_BRANCH}");
             return Err(create_irreproducible_error(workspace, file.version, &source));
-        }
-        if file.version <= published_version && file.version.0 as usize > verdicts.len() {
-            return Err(Error::refuse_with_hint(
-                ErrorCode::Unavailable,
-                format!(
-                    "the remote has yet to confirm that this release reproduces migration {}, and \
-                     does not answer",
-                    file.version
-                ),
-                format!(
-                    "repeat the command when it answers, or continue on the branch {DEFAULT_BRANCH}"
-                ),
-            ));
         }
     }
     Ok(())
+}
+
+/// Returns the verdicts in the last reply of `remote` about its default branch.
+pub(crate) fn read_remote_verdicts(workspace: &Workspace, remote: &str) -> Option<Verdicts> {
+    read_verdicts(&workspace.stores.mirror_store, workspace.state.remotes.get(remote)?.database_id?)
 }
 
 /// The branch `source` has the stored result of the migration `version`.
@@ -365,9 +357,11 @@ fn list_unapplied_files(
     for file in applied {
         let get_hash =
             |version| head.get_version_info(SchemaVersion(version)).unwrap_or_default().chain_hash;
-        if compute_chain_hash(&get_hash(file.version.0.saturating_sub(1)), &file)?
-            != get_hash(file.version.0)
-        {
+        let is_applied = |file: &MigrationFile| -> Result<bool> {
+            let previous = get_hash(file.version.0.saturating_sub(1));
+            Ok(compute_chain_hash(&previous, file)? == get_hash(file.version.0))
+        };
+        if !is_applied(&file)? && !is_applied(&file.with_dialect(Dialect::Translated))? {
             let (file_name, version) = (file.get_file_name(), file.version);
             return Err(VersionError::ChangedFile { local, file_name, version }.into());
         }

@@ -2,7 +2,7 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Upgrade};
-use anabranch_migrate::{MigrationFile, MigrationRun, Plan};
+use anabranch_migrate::{Dialect, MigrationFile, MigrationRun, Plan};
 use anabranch_mirror::RunCache;
 use anabranch_table::SchemaVersion;
 
@@ -94,9 +94,9 @@ pub(crate) fn migrate_workspace(
 ) -> Result<()> {
     let schema =
         workspace.get_history().get_schema(workspace.get_head(), workspace.get_version())?;
-    let plan = Plan::compile(&schema, file)?;
+    let (file, plan) = Plan::compile_in_dialect(&schema, file, Dialect::Translated)?;
     let cached =
         workspace.get_or_compute_run(&RunCache::new(&workspace.stores.mirror_store, &plan))?;
-    switch_version(factory, workspace, file, &plan, &cached.run, None)?;
+    switch_version(factory, workspace, &file, &plan, &cached.run, None)?;
     workspace.add_pins(cached.pin)
 }

@@ -39,7 +39,7 @@ impl<'a> Catalog<'a> {
             find_external_table: None,
             is_lenient: false,
             is_new_text: false,
-            role: TextRole::Stored,
+            role: TextRole::Untranslated,
             view_cache: None,
         }
     }

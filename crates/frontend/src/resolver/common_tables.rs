@@ -16,7 +16,7 @@ use super::environment::Environment;
 use super::query::{resolve_first_arm, resolve_query};
 use crate::parser::parse_statement;
 use crate::syntax::{self, Statement};
-use crate::{Column, CommonTable, NodeId, Query, Result, Source, StatementError, TextRole};
+use crate::{Column, CommonTable, NodeId, Query, Result, Source, StatementError, get_stored_role};
 
 /// The common tables of one `WITH` clause, each of which can refer to all of them.
 pub(super) struct WithClause<'e> {
@@ -189,7 +189,7 @@ pub(super) fn resolve_view<'c>(context: &mut Context<'c>, view: &'c View) -> Res
     // The names in a view are not in the text of the statement.
     let occurrences = std::mem::take(&mut context.occurrences);
     let is_new_text = std::mem::take(&mut context.inference.is_new_text);
-    let role = std::mem::replace(&mut context.inference.role, TextRole::Stored);
+    let role = std::mem::replace(&mut context.inference.role, get_stored_role(&view.query));
     let query = resolve_query(context, Environment::default(), query)?;
     context.inference.role = role;
     (context.occurrences, context.inference.is_new_text) = (occurrences, is_new_text);

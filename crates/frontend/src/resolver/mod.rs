@@ -33,7 +33,7 @@ use crate::syntax::Statement;
 use crate::typing::{convert_condition, convert_json_results};
 use crate::{
     Expression, Item, Mutation, Parameter, Query, Result, Select, StatementError, TableRows,
-    TextRole, ValueType,
+    ValueType, get_stored_role,
 };
 
 /// A query or a DML statement with its meaning.
@@ -111,30 +111,25 @@ fn create_query_error(text: &str) -> StatementError {
 /// Returns the query that yields the condition `text` for the [`TableRows::Bound`] row of `table`.
 /// Subqueries, parameters, aggregates and window functions are refused.
 pub fn resolve_check(table: &Arc<TableSchema>, text: &str) -> Result<Query> {
-    resolve_isolated(Some(table), text, false, TextRole::Stored).map(Query::from)
+    resolve_isolated(Some(table), text, false).map(Query::from)
 }
 
 /// As [`resolve_check`], but an operation on the wrong types has SQLite's result. A schema can have
 /// a constraint that would be refused today, and its table must stay writable.
 pub fn resolve_stored_check(table: &Arc<TableSchema>, text: &str) -> Result<Query> {
-    resolve_isolated(Some(table), text, true, TextRole::Stored).map(Query::from)
+    resolve_isolated(Some(table), text, true).map(Query::from)
 }
 
 /// As [`resolve_check`], for an expression that reads no row.
 pub fn resolve_constant(text: &str) -> Result<Query> {
-    resolve_isolated(None, text, false, TextRole::Stored).map(Query::from)
-}
-
-/// Checks a constraint of `table`, or a default if that is `None`, as a [`TextRole::NewDefinition`].
-pub fn check_new_expression(table: Option<&Arc<TableSchema>>, text: &str) -> Result<()> {
-    resolve_isolated(table, text, false, TextRole::NewDefinition).map(drop)
+    resolve_isolated(None, text, false).map(Query::from)
 }
 
 /// Returns the value of `DEFAULT` for a column. That of a content key is NULL, which derives it.
 pub fn resolve_default(table: &TableSchema, column_index: usize) -> Result<Expression> {
     match &table.columns[column_index].default {
         Some(text) if !table.is_content_key(column_index) => {
-            Ok(resolve_isolated(None, text, true, TextRole::Stored)?.results.remove(0).expression)
+            Ok(resolve_isolated(None, text, true)?.results.remove(0).expression)
         }
         _ => Ok(Expression::default()),
     }
@@ -144,7 +139,6 @@ fn resolve_isolated(
     table: Option<&Arc<TableSchema>>,
     text: &str,
     is_lenient: bool,
-    role: TextRole,
 ) -> Result<Select> {
     let parsed = parse_expression(text)?;
     if parsed.has_query || parsed.parameter_count > 0 {
@@ -152,7 +146,7 @@ fn resolve_isolated(
         return Err(StatementError::Unsupported(format!("the {construct} in ({text})")));
     }
     let schema = Schema::default();
-    let catalog = Catalog { role, ..Catalog::new(&schema) };
+    let catalog = Catalog { role: get_stored_role(text), ..Catalog::new(&schema) };
     let mut context = Context::new(&catalog, &parsed, &[]);
     context.inference.is_lenient = is_lenient;
     let item = table.map(|table| Item::from_table(table, TableRows::Bound));

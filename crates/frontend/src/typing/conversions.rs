@@ -9,7 +9,8 @@ use super::postgresql::{
 use super::{Inference, ValueType, unite_types};
 use crate::{
     CAST_FUNCTION, Expression, ExpressionKind, Operator, Result, Select, Source, StatementError,
-    SubqueryKind, TIME_BOUND_CAST, is_invalid_time, is_time_bound, normalize_text,
+    SubqueryKind, TIME_BOUND_CAST, TIME_SEPARATOR_CAST, is_invalid_time, is_time_bound,
+    normalize_text,
 };
 
 /// What values are compared for.
@@ -165,11 +166,14 @@ fn convert_invalid_times(
         Comparison::Order => true,
         Comparison::Selection => has_parameter && !meets_text,
     };
-    let Some(target) = inference.invalid_time_cast.filter(|_| is_ordered) else { return Ok(()) };
+    if !is_ordered || !(inference.has_translated_times || inference.role.is_translated()) {
+        return Ok(());
+    }
     for value in values.iter_mut().filter(|value| has_text(value)) {
         if value.get_text().is_none_or(is_invalid_time) {
             let value_type = value.value_type;
-            let arguments = vec![std::mem::take(*value), Expression::from_text(target)];
+            let arguments =
+                vec![std::mem::take(*value), Expression::from_text(TIME_SEPARATOR_CAST)];
             **value = Expression::from_call(CAST_FUNCTION, arguments, value_type);
         }
     }

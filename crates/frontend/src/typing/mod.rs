@@ -65,13 +65,13 @@ pub(crate) struct Inference {
     pub is_lenient: bool,
     /// As [`crate::Catalog::is_new_text`]. It is false inside a view.
     pub is_new_text: bool,
-    /// As [`crate::Catalog::role`]. It is [`TextRole::Stored`] inside a view.
+    /// As [`crate::Catalog::role`]. Inside a view, it is the role of that view.
     pub role: TextRole,
     /// Whether date functions read [`crate::CLOCK_FUNCTION`]. SQLite would read its clock again for
     /// `RETURNING` and each upsert, which are separate queries.
     has_fixed_clock: bool,
-    /// The cast of text that is ordered against a TIMESTAMP. An applied migration has none.
-    invalid_time_cast: Option<&'static str>,
+    /// Whether the outermost text is translated, so that it orders `24:00:00` after its day in every view.
+    has_translated_times: bool,
     /// The columns of each item that has a query, if the statement has parameters.
     query_parameters: HashMap<NodeId, Vec<QueryColumn>>,
     /// The item and the index of each result column that is known to have no affinity.
@@ -105,10 +105,7 @@ impl Inference {
             is_new_text,
             role,
             has_fixed_clock: role.is_statement(),
-            invalid_time_cast: match role.is_statement() {
-                true => Some(crate::TIME_SEPARATOR_CAST),
-                false => is_new_text.then_some(crate::VALID_TIME_CAST),
-            },
+            has_translated_times: role.is_translated(),
             query_parameters: HashMap::new(),
             computed_columns: HashSet::new(),
         }

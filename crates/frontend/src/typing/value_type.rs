@@ -42,7 +42,7 @@ bitflags::bitflags! {
         /// Marks the result of `->` or `->>` with a key, on a JSON value.
         const EXTRACTED = 1 << 15;
 
-        /// The markers of a value's origin, which are no kinds. A stored text has none.
+        /// The markers of a value's origin, which are no kinds. An untranslated text has none.
         const MARKERS = Self::JSON_CAST.bits() | Self::JSONB_CAST.bits() | Self::EXTRACTED.bits();
         /// The kinds that are true or false.
         const ANY_BOOLEAN = Self::BOOLEAN.bits() | Self::TRUTH.bits();

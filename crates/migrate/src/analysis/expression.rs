@@ -1,15 +1,15 @@
 //! Converts expressions to terms, and refuses those that read the clock or a random source.
 
 use anabranch_frontend::{
-    Call, Expression, ExpressionKind, FrameUnit, NodeId, Operator, Query, SortTerm, SubqueryKind,
-    ValueType,
+    Call, Expression, ExpressionKind, FrameUnit, JSON_COLLATION, NodeId, Operator, Query, SortTerm,
+    SubqueryKind, ValueType,
 };
 
 use super::Usage;
 use super::functions::{FunctionKind, check_date_arguments, classify_function};
 use super::query::Analyzer;
 use super::term::{Item, ItemColumn, RelationColumn, RowFunction, Term, TermKind};
-use super::variation::{COLLATION_CAUSE, COLLATION_HINT};
+use super::variation::{COLLATION_CAUSE, COLLATION_HINT, JSON_TIE_CAUSE, JSON_TIE_HINT};
 use crate::{MigrateError, Result};
 
 impl Analyzer<'_> {
@@ -41,6 +41,9 @@ impl Analyzer<'_> {
             ExpressionKind::Text(text) => TermKind::Text(text.clone()),
             ExpressionKind::Operation(operator) => TermKind::Operation(*operator),
             ExpressionKind::Collate(name) if allows_collation => TermKind::Collate(name.clone()),
+            ExpressionKind::Collate(name) if &**name == JSON_COLLATION => {
+                return Err(MigrateError::nondeterministic(JSON_TIE_CAUSE, JSON_TIE_HINT));
+            }
             ExpressionKind::Collate(_) => {
                 return Err(MigrateError::nondeterministic(COLLATION_CAUSE, COLLATION_HINT));
             }

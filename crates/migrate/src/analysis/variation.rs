@@ -2,7 +2,7 @@
 
 use std::ops::BitOrAssign;
 
-use anabranch_frontend::{Operator, ValueType};
+use anabranch_frontend::{JSON_KEY_FUNCTION, Operator, ValueType};
 
 use super::Usage;
 use super::closure::{Closure, Prover, is_collated_text, mixes_numbers};
@@ -17,6 +17,10 @@ pub(crate) const TIE_CAUSE: &str = "an integer and a real such as 0 and 0.0 can 
 pub(super) const COLLATION_CAUSE: &str = "COLLATE outside a comparison or ORDER BY makes different \
     values tie, and an arbitrary one would be used";
 pub(super) const COLLATION_HINT: &str = "use lower() or trim() instead";
+pub(super) const JSON_TIE_CAUSE: &str = "DISTINCT, GROUP BY and UNION compare JSON by value, and would keep \
+    an arbitrary one of its spellings";
+pub(super) const JSON_TIE_HINT: &str =
+    "write CAST(x AS TEXT) to compare the texts, or select min(x) with GROUP BY x";
 const ORDER_HINT: &str =
     "give the function an ORDER BY that ends with its argument or the primary key";
 
@@ -105,6 +109,12 @@ impl Prover<'_> {
     /// Refuses `term` unless it has one value in a group.
     fn check_grouped(self, group: &Closure<'_>, term: &Term) -> Result<()> {
         match group.find_bare_column(term) {
+            Some(column)
+                if self.get_column(column).value_type.is_only(ValueType::JSON)
+                    && self.groups_by_json() =>
+            {
+                self.rules.refuse(JSON_TIE_CAUSE, JSON_TIE_HINT)
+            }
             Some(column) => {
                 let cause = format!(
                     "the bare column {} in an aggregate query takes its value from an arbitrary row",
@@ -115,6 +125,11 @@ impl Prover<'_> {
             None if group.is_equal(term) => Ok(()),
             None => self.rules.refuse(TIE_CAUSE, TIE_HINT),
         }
+    }
+
+    fn groups_by_json(self) -> bool {
+        let mut terms = self.core.grouping.iter().flatten();
+        terms.any(|it| matches!(&it.kind, TermKind::Function(name) if &**name == JSON_KEY_FUNCTION))
     }
 
     /// Returns whether `term` is tied if it is taken from an arbitrary one of the rows of `closure`.

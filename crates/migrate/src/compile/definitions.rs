@@ -1,6 +1,6 @@
 //! Compiles CREATE and DROP, and the definitions of columns and constraints.
 
-use anabranch_frontend::{Catalog, TextRole, resolve_query};
+use anabranch_frontend::{Catalog, resolve_query};
 use anabranch_sql::describe_views;
 use anabranch_table::{
     Check, ContentKey, ForeignKey, MergeRule, Schema, TableId, TableSchema, View,
@@ -187,11 +187,8 @@ impl Compiler {
             !self.created_views.contains(&view.name)
                 && describe_views(&previous.clone().into(), std::slice::from_ref(view))[0].is_err()
         };
-        let catalog = Catalog {
-            is_new_text: true,
-            role: TextRole::NewDefinition,
-            ..Catalog::new(&self.schema)
-        };
+        let catalog =
+            Catalog { is_new_text: true, role: self.get_role(), ..Catalog::new(&self.schema) };
         for (view, result) in views.iter().zip(results) {
             // Once it is stored, a view is exempt from some refusals.
             let result = result.and_then(|columns| {

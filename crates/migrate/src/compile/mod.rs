@@ -17,6 +17,7 @@ mod rekey;
 mod rename;
 mod selection;
 mod source_keys;
+mod translation;
 mod update;
 mod update_cascade;
 
@@ -40,13 +41,14 @@ use self::update::RowEdit;
 use self::update_cascade::UpdateCascade;
 use crate::analysis::StoredValues;
 use crate::ddl::{Ddl, parse_ddl};
+use crate::dialect::parse_dialect;
 use crate::lineage::{Copying, Transition, Unmoved};
 use crate::rules::Rules;
 use crate::step::{
     Cell, CollisionRule, IdleEngines, Operation, Origin, Producer, Regroup, Statement, Step,
 };
 use crate::undo_sections::refuse_undo_statements;
-use crate::{LineageMap, MigrateError, MigrationFile, Result, compute_chain_hash};
+use crate::{Dialect, LineageMap, MigrateError, MigrationFile, Result, compute_chain_hash};
 
 /// The IDs from here on belong to tables and indexes that exist only inside a migration, so that
 /// the IDs of declared objects do not depend on how statements are compiled.
@@ -63,6 +65,8 @@ pub(crate) struct Compilation {
 
 struct Compiler {
     rules: Rules,
+    /// The dialect that the file names.
+    dialect: Option<Dialect>,
     omission: Option<Omission>,
     schema: Schema,
     chain_hash: ChainHash,
@@ -136,6 +140,7 @@ pub(crate) fn compile_migration(
         }
     }
     if compiler.rules.is_new {
+        compiler.check_definition_dialects(previous).map_err(|error| error.locate(file, None))?;
         compiler.validate_views(previous).map_err(|error| error.locate(file, None))?;
         compiler.require_current_content_keys().map_err(|error| error.locate(file, None))?;
     }
@@ -158,6 +163,7 @@ impl Compiler {
     fn new(previous: &Schema, chain_hash: ChainHash, rules: Rules) -> Self {
         Self {
             rules,
+            dialect: None,
             omission: None,
             schema: previous.clone(),
             chain_hash,
@@ -191,6 +197,14 @@ impl Compiler {
         {
             return Ok(());
         }
+        if let Some(dialect) = parse_dialect(tokens)? {
+            if self.statement.index > 0 || self.dialect.replace(dialect).is_some() {
+                return Err(MigrateError::invalid(
+                    "only the first statement can name the dialect".into(),
+                ));
+            }
+            return Ok(());
+        }
         let is_mutation =
             tokens[0].is_any_keyword(&["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"]);
         self.statement = Statement { index: self.statement.index + 1, is_mutation };
@@ -199,7 +213,9 @@ impl Compiler {
             self.compile_or_omit(sql, |compiler| compiler.compile_mutation(sql, tokens))?;
             return self.finish_statement();
         }
-        match parse_ddl(source, tokens)? {
+        let mut ddl = parse_ddl(source, tokens)?;
+        self.mark_definitions(&mut ddl);
+        match ddl {
             Ddl::CreateTable(definition) => self.create_table(definition)?,
             Ddl::CreateIndex(definition) => self.create_index(definition)?,
             Ddl::CreateView { view, if_not_exists, replaces } => {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_frontend::{
     self as frontend, Action, CAST_FUNCTION, Catalog, Expression, ExpressionKind, Mutation,
-    NUMERIC_CAST, Operator, PrintedQuery, Select, TextRole, ValueType, check_new_expression,
-    print_metered_query, resolve_check, resolve_default, resolve_statement, resolve_stored_check,
+    NUMERIC_CAST, Operator, PrintedQuery, Select, ValueType, print_metered_query, resolve_check,
+    resolve_default, resolve_statement, resolve_stored_check,
 };
 use anabranch_sql::{CheckEvaluator, SqlError, evaluate_expression};
 use anabranch_table::{
@@ -25,10 +25,9 @@ use crate::{MigrateError, Result};
 impl Compiler {
     /// Resolves an INSERT, UPDATE or DELETE against the working schema.
     pub(super) fn resolve_mutation(&self, sql: &str) -> Result<Mutation> {
-        let catalog = Catalog { is_new_text: self.rules.is_new, ..Catalog::new(&self.schema) };
-        if self.rules.is_new {
-            resolve_statement(&Catalog { role: TextRole::NewDefinition, ..catalog }, sql, &[])?;
-        }
+        let (is_new_text, role) = (self.rules.is_new, self.get_role());
+        let catalog = Catalog { is_new_text, role, ..Catalog::new(&self.schema) };
+        self.check_statement_dialect(catalog, sql)?;
         let resolved = match resolve_statement(&catalog, sql, &[]) {
             // An earlier release accepted operations on the wrong types.
             Err(_) if !self.rules.is_new => {
@@ -130,7 +129,7 @@ impl Compiler {
         else {
             return Ok(());
         };
-        check_new_expression(None, default)?;
+        self.check_expression_dialect(None, default)?;
         match self.evaluate_default(table, column_index) {
             Err(error) if error.get_code() != ErrorCode::Nondeterministic => Err(error),
             _ => Ok(()),
@@ -157,7 +156,7 @@ impl Compiler {
     fn analyze_check(&self, table: &Arc<TableSchema>, expression: &str) -> Result<Vec<ColumnId>> {
         let is_new = self.rules.is_new && table.checks.iter().all(|it| it.expression != expression);
         if is_new {
-            check_new_expression(Some(table), expression)?;
+            self.check_expression_dialect(Some(table), expression)?;
         }
         let resolve = if is_new { resolve_check } else { resolve_stored_check };
         let analysis = self

@@ -2,7 +2,7 @@
 
 use anabranch_frontend::{
     Catalog, SchemaObject, StatementError, TokenEdits, TokenKind, find_occurrences, print_query,
-    quote_identifier, tokenize,
+    quote_identifier, strip_marker, tokenize,
 };
 use anabranch_table::Schema;
 
@@ -114,5 +114,6 @@ fn replace_names(
             if is_word { format_identifier(name) } else { quote_identifier(name) },
         );
     }
-    Ok(edits.apply(text, &tokens))
+    let marker = &text[..text.len() - strip_marker(text).len()];
+    Ok(marker.to_owned() + &edits.apply(text, &tokens))
 }

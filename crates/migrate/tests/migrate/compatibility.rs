@@ -28,7 +28,8 @@ fn rows_lineage_and_steps_equal_those_of_the_first_release() {
     let mut migration_count = 0;
     for paragraph in VECTORS.split("\n\n") {
         let lines: Vec<_> = paragraph.lines().collect();
-        let database = Database::new(lines[0], lines[1]);
+        let mut database = Database::default().migrate_applied(lines[0]).get_output();
+        database.execute(lines[1]);
         for (expected, sql) in lines[3..].iter().map(|line| line.split_once(" => ").unwrap()) {
             let mut migration = database.migrate_applied(sql);
             let digests =

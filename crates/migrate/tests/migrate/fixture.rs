@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan, Result, RowFailure};
+use anabranch_migrate::{
+    Dialect, MigrateError, MigrationFile, MigrationRun, Plan, Result, RowFailure,
+};
 use anabranch_sql::{Engine, ResultSet, SqlError, Transaction, parse_statements};
 use anabranch_store::MemoryStore;
 use anabranch_table::{CanonicalTables, RowId, SchemaVersion, Snapshot};
@@ -23,14 +25,21 @@ pub struct Migration {
     pub run: MigrationRun,
 }
 
+impl Default for Database {
+    fn default() -> Self {
+        let nodes = NodeStore::new(Arc::new(MemoryStore::default()));
+        Self { nodes, snapshot: Snapshot::default(), transaction_count: 0 }
+    }
+}
+
 impl Database {
     /// Returns a database at version 1, whose migration is `schema`, after the statements `rows`.
     pub fn new(schema: &str, rows: &str) -> Self {
-        Self::with_nodes(NodeStore::new(Arc::new(MemoryStore::default())), schema, rows)
+        Self::with_nodes(Self::default().nodes, schema, rows)
     }
 
     pub fn with_nodes(nodes: NodeStore, schema: &str, rows: &str) -> Self {
-        let empty = Self { nodes, snapshot: Snapshot::default(), transaction_count: 0 };
+        let empty = Self { nodes, ..Self::default() };
         let mut database = empty.migrate(schema).get_output();
         database.execute(rows);
         database
@@ -88,7 +97,8 @@ impl Database {
     }
 
     pub fn compile(&self, sql: &str) -> Result<Plan> {
-        Plan::compile(&self.snapshot.schema, &self.create_file(sql))
+        let file = self.create_file(sql);
+        Ok(Plan::compile_in_dialect(&self.snapshot.schema, &file, Dialect::Translated)?.1)
     }
 
     /// Runs `sql` as a migration that an earlier release published.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use anabranch_sql::strip_marker;
 use anabranch_sql::{describe_views, quote_identifier};
 use anabranch_table::{ChainHash, ColumnId, ColumnType, ForeignKey, Schema, TableId, TableSchema};
 use itertools::Itertools;
@@ -93,7 +94,7 @@ impl Catalog {
             tables.insert(table.id, catalog.add_relation(relation, columns));
         }
         for (view, columns) in schema.views.iter().zip(describe_views(schema, &schema.views)) {
-            let definition = Some(view.query.clone());
+            let definition = Some(strip_marker(&view.query).to_owned());
             let relation =
                 Relation { definition, ..catalog.create_relation(&view.name, RelationKind::View) };
             // Migrations keep every view valid.
@@ -160,7 +161,7 @@ impl Catalog {
         }
         for check in &table.checks {
             let constraint = self.create_constraint(owner, &check.name, "c", "CHECK", Vec::new());
-            let definition = format!("CHECK ({})", check.expression);
+            let definition = format!("CHECK ({})", strip_marker(&check.expression));
             self.constraints.push(Constraint { definition, ..constraint });
         }
         for key in &table.foreign_keys {
@@ -225,7 +226,12 @@ fn list_columns(table: &TableSchema, ids: &[ColumnId]) -> Vec<ColumnDefinition> 
     let columns = ids.iter().filter_map(|id| table.get_column(*id));
     columns
         .map(|column| {
-            (column.name.clone(), column.column_type, column.is_nullable, column.default.clone())
+            (
+                column.name.clone(),
+                column.column_type,
+                column.is_nullable,
+                column.default.as_deref().map(|it| strip_marker(it).to_owned()),
+            )
         })
         .collect()
 }

@@ -2,7 +2,7 @@
 
 use anabranch_frontend::{
     DATE_CAST, NUMERIC_CAST, TIME_ARGUMENT_CAST, TIME_BOUND_CAST, TIME_SEPARATOR_CAST,
-    VALID_TIME_CAST, is_invalid_time, is_time_bound, normalize_text,
+    is_invalid_time, is_time_bound, normalize_text,
 };
 use anabranch_table::{ColumnType, Row, Value, parse_local_timestamp};
 use rusqlite::functions::Context as Call;
@@ -27,14 +27,6 @@ pub(super) fn cast_value(call: &Call<'_>) -> Result<Value, SqlError> {
     }
     if target == TIME_SEPARATOR_CAST {
         return Ok(replace_time_separator(convert_value(call.get_raw(0), None)?));
-    }
-    if target == VALID_TIME_CAST {
-        return match convert_value(call.get_raw(0), None)? {
-            Value::Text(text) if is_invalid_time(&text) => Err(SqlError::Evaluation(format!(
-                "cannot compare '{text:.40}' with a TIMESTAMP, because it is no valid time"
-            ))),
-            value => Ok(value),
-        };
     }
     if target == TIME_BOUND_CAST {
         return Ok(match convert_value(call.get_raw(0), None)? {

@@ -28,7 +28,10 @@ pub(crate) const ROW_COUNT_FUNCTION: &str = "anabranch_row_count";
 /// and window functions are listed even if they depend on the order of their input.
 #[rustfmt::skip]
 pub const DETERMINISTIC_FUNCTIONS: &[&str] = &[
-    "->", "->>", "abs", "anabranch_cast", "avg", "char", "coalesce", "concat", "concat_ws", "count",
+    "->", "->>", "abs", "anabranch_cast", "anabranch_check_cast", "anabranch_fold_case",
+    "anabranch_format", "anabranch_json_field", "anabranch_json_key", "anabranch_json_merge",
+    "anabranch_json_nullif", "anabranch_json_text", "anabranch_posix_match",
+    "avg", "char", "coalesce", "concat", "concat_ws", "count",
     "cume_dist", "date", "datetime", "dense_rank", "first_value", "format", "glob", "group_concat",
     "hex", "if", "ifnull", "iif", "instr", "json", "json_array", "json_array_length", "json_extract",
     "json_group_array", "json_group_object", "json_insert", "json_object", "json_patch", "json_quote",
@@ -111,9 +114,8 @@ impl FunctionRegistry<'_> {
             let row_count = context.lock().scope.get_data()?.1.get_rows_tree(table).len();
             Ok(Value::Integer(row_count as i64))
         })?;
-        if mode == Mode::Interactive {
-            self.register_postgresql_functions()?;
-        } else {
+        self.register_postgresql_functions()?;
+        if mode == Mode::Deterministic {
             register_exact_sum(self.connection)?;
             for (name, is_first_row) in [(EXEMPT_FUNCTION, true), (CHARGE_FUNCTION, false)] {
                 self.register(name, -1, false, move |call, context| {

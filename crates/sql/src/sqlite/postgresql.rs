@@ -1,4 +1,4 @@
-//! The functions to which a statement's PostgreSQL syntax is translated. No stored text calls them.
+//! The functions to which PostgreSQL's syntax is translated. Migrations call them, so their results must never change.
 
 use std::collections::HashMap;
 

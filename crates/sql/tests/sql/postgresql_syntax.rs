@@ -6,6 +6,8 @@ use anabranch_tree::BulkContext;
 
 use crate::support::Database;
 
+const FIRST_DIALECT: &str = "PRAGMA anabranch_dialect = 1; ";
+
 fn create_documents() -> Database {
     let mut database =
         Database::new("CREATE TABLE d (id INTEGER PRIMARY KEY, m JSON, t TEXT, at TIMESTAMP)");
@@ -35,7 +37,7 @@ fn select_ids_in_applied_migration(condition: &str) -> String {
 }
 
 #[test]
-fn translated_syntax_is_refused_in_new_definitions_and_unchanged_in_applied_ones() {
+fn new_definitions_have_the_meaning_of_a_statement_and_applied_ones_keep_theirs() {
     for (condition, in_statement, in_applied_migration) in [
         ("m -> 'n' > '9'::jsonb", "1", ""),
         ("m -> 'n' < '10'", "2", ""),
@@ -46,23 +48,88 @@ fn translated_syntax_is_refused_in_new_definitions_and_unchanged_in_applied_ones
         ("json_valid(m || '{}')", "1,2", ""),
         ("json_object('m', m::json) ->> '$.m.n' = 9", "2", ""),
         (r"t ILIKE 'a\_é'", "1", "2"),
+        ("m = json(m)", "1,2", ""),
+        ("m IN (SELECT json(m) FROM d WHERE id = 2)", "2", ""),
+        ("'is ' || (m ->> 'done') = 'is true'", "1", ""),
+        ("m ->> 'done' = substr('true', id)", "1", ""),
+        ("'A_É' ILIKE t || ''", "1,2", "1"),
+        ("at > '2026-03-01 ' || (23 + 1) || ':00'", "2", "1,2"),
         ("at::text = '2026-03-02 00:00:00+00'", "2", ""),
     ] {
         let mut database = create_documents();
         assert_eq!(select_ids(&mut database, condition), in_statement, "{condition}");
         assert_eq!(select_ids_in_applied_migration(condition), in_applied_migration, "{condition}");
-        for definition in [
-            format!("DELETE FROM d WHERE {condition}"),
-            format!("CREATE VIEW v AS SELECT id FROM d WHERE {condition}"),
-            format!("ALTER TABLE d ADD CHECK ({condition} OR TRUE)"),
-        ] {
-            let error = database.migrate(&definition).unwrap_err().to_string();
-            assert!(error.contains("write "), "{definition}: {error}");
+        for (pragma, expected) in [("", in_statement), (FIRST_DIALECT, in_applied_migration)] {
+            assert_definitions_select(pragma, condition, expected);
         }
     }
-    let ranking = "DELETE FROM d WHERE id = (SELECT id FROM d ORDER BY m -> 'n', id LIMIT 1)";
-    let error = create_documents().migrate(ranking).unwrap_err().to_string();
-    assert!(error.contains("sorting or grouping by a JSON value"), "{error}");
+    let mut database = create_documents();
+    database
+        .migrate("DELETE FROM d WHERE id = (SELECT id FROM d ORDER BY m -> 'n', id LIMIT 1)")
+        .unwrap();
+    assert_eq!(select_ids(&mut database, "TRUE"), "1");
+}
+
+/// Asserts that `condition` holds for the `expected` IDs in each kind of stored text that follows `pragma`.
+fn assert_definitions_select(pragma: &str, condition: &str, expected: &str) {
+    let view = format!("CREATE VIEW v AS SELECT id FROM d WHERE {condition}");
+    for migration in [
+        format!("DELETE FROM d WHERE ({condition}) IS NOT TRUE"),
+        format!("{view}; DELETE FROM d WHERE id NOT IN v; DROP VIEW v"),
+    ] {
+        let mut database = create_documents();
+        database.migrate(&format!("{pragma}{migration}")).unwrap();
+        assert_eq!(select_ids(&mut database, "TRUE"), expected, "{pragma}{migration}");
+    }
+    let mut database = create_documents();
+    database.migrate(&format!("{pragma}{view}")).unwrap();
+    database.migrate("ALTER TABLE d RENAME m TO document").unwrap();
+    // A statement orders the end of a day in every view.
+    if pragma.is_empty() || !condition.starts_with("at >") {
+        assert_eq!(select_ids(&mut database, "id IN v"), expected, "{pragma}{view}");
+    }
+    if !condition.contains("SELECT") {
+        let mut database = create_documents();
+        let columns = "id INTEGER PRIMARY KEY, m JSON, t TEXT, at TIMESTAMP";
+        database
+            .migrate(&format!("{pragma}CREATE TABLE c ({columns}, CHECK (({condition}) IS TRUE))"))
+            .unwrap();
+        database.migrate("ALTER TABLE c RENAME m TO document").unwrap();
+        database.execute("INSERT OR IGNORE INTO c SELECT * FROM d");
+        let ids = select_ids(&mut database, "id IN (SELECT id FROM c)");
+        assert_eq!(ids, expected, "{pragma}CHECK ({condition})");
+    }
+}
+
+#[test]
+fn migration_never_keeps_an_arbitrary_spelling_of_equal_documents() {
+    let mut database = create_documents();
+    database.migrate("CREATE TABLE kinds (m JSON)").unwrap();
+    database.execute(r#"UPDATE d SET m = iif(id = 1, '{"a": 1}', '{"a":1.0}')"#);
+    for query in [
+        "SELECT DISTINCT m FROM d",
+        "SELECT m FROM d GROUP BY m",
+        "SELECT m FROM d UNION SELECT NULL",
+    ] {
+        let error = database.migrate(&format!("INSERT INTO kinds {query}")).unwrap_err();
+        assert!(error.get_hint().is_some_and(|hint| hint.contains("min(x)")), "{query}: {error}");
+    }
+    database.migrate("INSERT INTO kinds SELECT min(m) FROM d GROUP BY m").unwrap();
+    assert_eq!(database.query("SELECT m FROM kinds"), r#"{"a": 1}"#);
+}
+
+#[test]
+fn type_change_never_leaves_a_definition_with_another_meaning_than_a_statement() {
+    let conversion = "ALTER TABLE e ALTER a TYPE JSON, ALTER b TYPE JSON";
+    for definition in ["CREATE VIEW v AS SELECT a = b FROM e", "ALTER TABLE e ADD CHECK (a = b)"] {
+        let mut database = Database::new("CREATE TABLE e (a TEXT, b TEXT)");
+        database.migrate(definition).unwrap();
+        let error = database.migrate(conversion).unwrap_err().to_string();
+        assert!(error.contains("its meaning would change"), "{error}");
+    }
+    let mut database = Database::new("CREATE TABLE e (a TEXT, b TEXT)");
+    database.migrate(&format!("ALTER TABLE e ADD CHECK (a = b); {conversion}")).unwrap();
+    database.execute("INSERT INTO e VALUES ('[1]', '[ 1 ]')");
 }
 
 #[test]
@@ -118,9 +185,8 @@ fn end_of_day_follows_its_day_wherever_it_comes_from() {
             assert_eq!(select_ids(&mut database, condition), "1", "{time}: {condition}");
         }
     }
-    let error = database.migrate("DELETE FROM d WHERE at > t").unwrap_err().to_string();
-    assert!(error.contains("'2026-03-01 24:00:00+02:00' with a TIMESTAMP"), "{error}");
-    assert_eq!(select_ids_in_applied_migration("at > '2026-03-01 ' || (23 + 1) || ':00'"), "1,2");
+    database.migrate("DELETE FROM d WHERE at > t").unwrap();
+    assert_eq!(select_ids(&mut database, "TRUE"), "1");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_migrate::{MigrateError, MigrationFile, Plan};
+use anabranch_migrate::{Dialect, MigrateError, MigrationFile, Plan};
 use anabranch_sql::{
     Engine, Outcome, ResultSet, SqlError, Statement, Transaction, parse_statements,
 };
@@ -34,9 +34,10 @@ impl Database {
     pub fn migrate(&mut self, ddl: &str) -> Result<(), MigrateError> {
         let snapshot = &mut self.transaction.snapshot;
         let version = SchemaVersion(snapshot.schema.version.0 + 1);
-        let plan = Plan::compile(
+        let (_, plan) = Plan::compile_in_dialect(
             &snapshot.schema,
             &MigrationFile { version, name: "test".into(), text: ddl.into() },
+            Dialect::Translated,
         )?;
         *snapshot = plan.run(&BulkContext::new(&self.nodes), snapshot)?.get_output(&plan);
         Ok(())

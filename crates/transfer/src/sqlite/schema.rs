@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anabranch_migrate::{MigrateError, MigrationFile, Plan};
+use anabranch_migrate::{Dialect, MigrateError, MigrationFile, Plan};
 use anabranch_sql::{Token, TokenReader, get_source_text, quote_identifier, tokenize};
 use anabranch_table::{ColumnType, Schema, SchemaVersion};
 use rusqlite::{Connection, Params, Row};
@@ -100,7 +100,9 @@ pub(super) fn translate_schema(connection: &Connection) -> Result<Translation> {
     });
     let text = comments.chain(statements).collect::<String>().trim_start().to_owned();
     let migration = create_migration(SchemaVersion(1), text);
-    Plan::compile(&Arc::default(), &migration)?;
+    // The views and constraints keep the meaning that they had in SQLite.
+    let (migration, _) =
+        Plan::compile_in_dialect(&Arc::default(), &migration, Dialect::Untranslated)?;
     Ok(Translation { migration, notices, table_names, view_names })
 }
 
@@ -194,7 +196,10 @@ impl Translator<'_> {
     /// Returns the schema that `sql` would produce.
     fn compile(&self, sql: &str) -> Result<Arc<Schema>, MigrateError> {
         let migration = create_migration(SchemaVersion(self.schema.version.0 + 1), sql.to_owned());
-        Ok(Plan::compile(&self.schema, &migration)?.schema().clone())
+        Ok(Plan::compile_in_dialect(&self.schema, &migration, Dialect::Untranslated)?
+            .1
+            .schema()
+            .clone())
     }
 
     /// Returns the schema that `sql` would produce, or records why `subject` is left out.

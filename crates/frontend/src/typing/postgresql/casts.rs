@@ -4,6 +4,7 @@ use anabranch_table::{ColumnType, Value, parse_timestamp};
 
 use super::json::use_extracted_text;
 use super::{TextRole, apply_function};
+use crate::dialect::TRANSLATED_CASTS;
 use crate::typing::{Inference, ValueType};
 use crate::{
     CAST_FUNCTION, CHARACTER_CAST, CHECK_CAST_FUNCTION, DATE_CAST, Expression, ExpressionKind,
@@ -22,8 +23,8 @@ pub(in crate::typing) fn translate_cast(
 ) -> Result<ValueType> {
     let [value, target_name, ..] = arguments else { return Ok(ValueType::empty()) };
     let target = target_name.get_text().unwrap_or_default().to_owned();
-    if inference.role == TextRole::Stored {
-        if [CHARACTER_CAST, FLOAT4_CAST, JSONB_CAST, LOCAL_TIME_CAST].contains(&&*target) {
+    if inference.role == TextRole::Untranslated {
+        if TRANSLATED_CASTS.contains(&&*target) {
             *target_name = Expression::from_text(column_type.as_str());
         }
         return Ok(ValueType::empty());
@@ -41,7 +42,10 @@ pub(in crate::typing) fn translate_cast(
         }
         ColumnType::Json => return Ok(ValueType::JSON_CAST),
         ColumnType::Text if target == CHARACTER_CAST => true,
-        ColumnType::Text => return format_text(inference, value).map(|()| ValueType::empty()),
+        ColumnType::Text => {
+            format_text(value);
+            return Ok(ValueType::empty());
+        }
         ColumnType::Blob => is_text,
         // Except to a PostgreSQL client, TIMESTAMP is the name of the column type, which has a zone.
         _ if is_local_time => {
@@ -67,7 +71,7 @@ pub(in crate::typing) fn translate_cast(
 }
 
 /// Gives `value`, the operand of `::text`, PostgreSQL's spelling.
-fn format_text(inference: &Inference, value: &mut Expression) -> Result<()> {
+fn format_text(value: &mut Expression) {
     use_extracted_text(value);
     let source = match value.value_type {
         source if source.contains(ValueType::JSONB_CAST) => JSONB_CAST,
@@ -75,11 +79,9 @@ fn format_text(inference: &Inference, value: &mut Expression) -> Result<()> {
         ValueType::TIMESTAMP if get_cast_target(value) == Some(LOCAL_TIME_CAST) => LOCAL_TIME_CAST,
         ValueType::TIMESTAMP => ColumnType::Timestamp.as_str(),
         ValueType::REAL => ColumnType::Real.as_str(),
-        _ => return Ok(()),
+        _ => return,
     };
-    inference.require_statement(&format!("::text of a {source} value"), "CAST(x AS TEXT)")?;
     apply_function(value, FORMAT_FUNCTION, [Expression::from_text(source)], ValueType::TEXT);
-    Ok(())
 }
 
 /// Returns the name of the type if `value` is a call of [`CAST_FUNCTION`].
@@ -94,7 +96,7 @@ pub(in crate::typing) fn check_compared_casts(
     left: &Expression,
     right: &Expression,
 ) -> Result<()> {
-    let target = get_cast_target(left).filter(|_| inference.role != TextRole::Stored);
+    let target = get_cast_target(left).filter(|_| inference.role != TextRole::Untranslated);
     if let (Some(DATE_CAST), ExpressionKind::Parameter(index)) = (target, &right.kind) {
         inference.parameters[*index].date_cast_count += 1;
     }
@@ -117,7 +119,7 @@ pub(super) fn translate_bytea_concatenation(
     inference: &mut Inference,
     operands: &mut Vec<Expression>,
 ) -> Result<Option<Expression>> {
-    if !inference.role.is_statement() || !operands.iter().any(is_bytea) {
+    if !inference.role.is_translated() || !operands.iter().any(is_bytea) {
         return Ok(None);
     }
     let text =

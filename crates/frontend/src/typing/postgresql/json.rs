@@ -16,7 +16,6 @@ use crate::{
 };
 
 const CAST_MARKERS: ValueType = ValueType::JSON_CAST.union(ValueType::JSONB_CAST);
-const PATH_REPLACEMENT: &str = "->> with a path, as in x ->> '$.key', or CAST(x AS TEXT)";
 
 fn is_json(value: &Expression) -> bool {
     value.value_type.is_only(ValueType::JSON)
@@ -50,11 +49,9 @@ pub(super) fn translate_json_operation(
         (ExtractJson | ExtractValue, [document, key])
             if is_json(document) && !is_path(document, key) =>
         {
-            return create_extraction(inference, operator, std::mem::take(operands)).map(Some);
+            return Ok(Some(create_extraction(operator, std::mem::take(operands))));
         }
         (Concatenate, both) if both.iter().any(is_json) && both.iter().all(is_mergeable) => {
-            let replacement = "json_patch() to merge them, or CAST(x AS TEXT) to join their texts";
-            inference.require_statement("|| on JSON values", replacement)?;
             both.iter().for_each(|operand| inference.expect_type(operand, ColumnType::Json));
             let (arguments, value_type) =
                 (std::mem::take(operands), ValueType::JSON | CAST_MARKERS);
@@ -81,31 +78,22 @@ fn is_path(document: &Expression, key: &Expression) -> bool {
 }
 
 /// Returns the node for `->` or `->>` whose `operands` are a JSON value and a key or an index.
-fn create_extraction(
-    inference: &Inference,
-    operator: Operator,
-    operands: Vec<Expression>,
-) -> Result<Expression> {
+fn create_extraction(operator: Operator, operands: Vec<Expression>) -> Expression {
     let markers = operands[0].value_type & CAST_MARKERS;
     let json_type = ValueType::JSON | ValueType::EXTRACTED | markers;
     let key = operands[1].get_text().unwrap_or_default();
-    let has_path_syntax =
-        key.contains(['"', '\\']) || !markers.is_empty() && key.starts_with(['[', '$']);
-    if has_path_syntax || operator == Operator::ExtractValue && !markers.is_empty() {
-        inference
-            .require_statement("this -> or ->> on a JSON value", "a path, as in x ->> '$.key'")?;
-    } else if markers.is_empty() || !inference.role.is_statement() {
+    if markers.is_empty() && !key.contains(['"', '\\']) {
         let value_type = match operator {
             Operator::ExtractJson => json_type,
             _ => ValueType::UNKNOWN | ValueType::EXTRACTED,
         };
-        return Ok(Expression::new(ExpressionKind::Operation(operator), operands, value_type));
+        return Expression::new(ExpressionKind::Operation(operator), operands, value_type);
     }
     let mut node = Expression::from_call(JSON_FIELD_FUNCTION, operands, json_type);
     if operator == Operator::ExtractValue {
         unquote_json(&mut node);
     }
-    Ok(node)
+    node
 }
 
 /// Gives `value` the spelling of `jsonb` if it comes from a cast to that type.
@@ -172,7 +160,7 @@ pub(in crate::typing) fn convert_extracted_values(
     };
     let has_only_text =
         values.iter().all(|it| is_text(it) || is_extracted(it) || it.value_type.is_empty());
-    if inference.role.is_statement() && has_only_text && values.iter().any(|value| is_text(value)) {
+    if has_only_text && values.iter().any(|value| is_text(value)) {
         for value in values.iter_mut() {
             use_extracted_text(value);
             // The author of `x ->> 'n' > $1` may mean a number.
@@ -221,41 +209,20 @@ pub(in crate::typing) fn compare_json_values(
     is_ordering: bool,
 ) -> Result<bool> {
     let is_null = |value: &&mut Expression| value.value_type.is_empty();
-    if inference.role == TextRole::Stored
+    if inference.role == TextRole::Untranslated
         || !values.iter().any(|value| is_json(value))
         || values[1..].iter().all(is_null)
     {
         return Ok(false);
     }
-    // Text equality misses only other whitespace and escapes, unless a value has numbers or keys.
     let is_computed = values.iter().any(|it| it.value_type.intersects(ValueType::MARKERS));
     if is_ordering && !is_computed {
         return check_text_order(inference).map(|()| false);
-    }
-    let is_simple = |text: &str| {
-        !is_document(text)
-            || !is_ordering && !text.contains(|it: char| it == ':' || it.is_ascii_digit())
-            || !is_ordering && text.starts_with('"')
-    };
-    let mut literals = values.iter().filter_map(|value| find_literal(value)).peekable();
-    let is_same_as_text = match is_computed {
-        true => literals.peek().is_some() && literals.all(is_simple),
-        false => literals.all(|text| !text.contains(':') || !is_document(text)),
-    };
-    if !is_same_as_text {
-        inference.require_statement("this comparison of JSON values", PATH_REPLACEMENT)?;
     }
     for value in values {
         apply_function(value, JSON_KEY_FUNCTION, [], ValueType::BLOB);
     }
     Ok(true)
-}
-
-/// Returns the text of `value` if it is a literal, with or without a cast to JSON.
-fn find_literal(value: &Expression) -> Option<&str> {
-    let is_cast =
-        matches!(&value.kind, ExpressionKind::Call(it) if it.name == crate::CAST_FUNCTION);
-    if is_cast { value.operands.first()?.get_text() } else { value.get_text() }
 }
 
 /// Without a cast or `->`, JSON columns have the order of their text, in statements as in migrations. That
@@ -276,12 +243,10 @@ fn is_compared_as_json(
     is_ordering: bool,
 ) -> Result<bool> {
     let is_json = value_type.is_only(ValueType::JSON);
-    if is_json && value_type.intersects(ValueType::MARKERS) {
-        inference.require_statement("sorting or grouping by a JSON value", PATH_REPLACEMENT)?;
-    } else if is_json && is_ordering {
+    if is_json && is_ordering && !value_type.intersects(ValueType::MARKERS) {
         return check_text_order(inference).map(|()| false);
     }
-    Ok(is_json && inference.role.is_statement())
+    Ok(is_json && inference.role.is_translated())
 }
 
 /// Makes `key`, by which rows are sorted or grouped, compare as `jsonb` if it is JSON.
@@ -371,7 +336,7 @@ pub(in crate::typing) fn translate_json_call(
     call: &mut Call,
     arguments: &mut [Expression],
 ) -> Result<Option<ValueType>> {
-    if inference.role == TextRole::Stored {
+    if inference.role == TextRole::Untranslated {
         return Ok(None);
     }
     for key in call.window.iter_mut().flat_map(|window| &mut window.partition_by) {
@@ -384,7 +349,7 @@ pub(in crate::typing) fn translate_json_call(
     }
     match (call.name.as_str(), arguments) {
         ("count", [value]) if call.is_distinct => convert_json_key(inference, value, false)?,
-        ("nullif", [value, other]) if is_json(value) && inference.role.is_statement() => {
+        ("nullif", [value, other]) if is_json(value) => {
             inference.expect_type(other, ColumnType::Json);
             call.name = JSON_NULLIF_FUNCTION.into();
             return Ok(Some(value.value_type));
@@ -403,7 +368,6 @@ pub(in crate::typing) fn translate_json_call(
                     && value.kind != ExpressionKind::Operation(Operator::ExtractJson)
             };
             for value in values.iter_mut().filter(|value| is_json(value)).filter(is_cast) {
-                inference.require_statement("a cast to JSON inside a JSON function", "json(x)")?;
                 apply_function(value, "json", [], ValueType::JSON);
             }
         }

@@ -1,8 +1,6 @@
 //! Gives the types and the syntax that only PostgreSQL has PostgreSQL's answer, or refuses them.
 //!
-//! A stored text keeps the meaning that it had when it was stored, and nothing records which release
-//! stored it. So only statements are translated. A new migration, view, constraint or default is
-//! refused where the translation would change its result.
+//! A text that an earlier release stored keeps its meaning, so it is [not translated](crate::dialect).
 
 mod casts;
 mod json;
@@ -17,15 +15,15 @@ pub(crate) use json::{
 };
 
 use super::Inference;
-use crate::{Expression, Operator, Result, StatementError};
+use crate::{Expression, Operator, Result};
 
 /// What a text is resolved for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TextRole {
-    /// A migration, view, constraint or default, whose result must never change.
-    Stored,
-    /// A text that is about to be stored. It is only checked, and its tree must not be run.
-    NewDefinition,
+    /// A migration, view, constraint or default of dialect 1, whose result must never change.
+    Untranslated,
+    /// Such a text of dialect 2, which has the meaning of a statement.
+    Definition,
     /// A statement of the command line or the library.
     Statement,
     /// A statement of a PostgreSQL client.
@@ -37,17 +35,10 @@ impl TextRole {
     pub(crate) fn is_statement(self) -> bool {
         matches!(self, Self::Statement | Self::WireStatement)
     }
-}
 
-impl Inference {
-    /// Fails in a new definition, in which `subject` would not have its meaning in a statement.
-    fn require_statement(&self, subject: &str, replacement: &str) -> Result<()> {
-        if self.role != TextRole::NewDefinition {
-            return Ok(());
-        }
-        Err(StatementError::Invalid(format!(
-            "{subject} is not supported in a migration, view, constraint or default; write {replacement}"
-        )))
+    /// Returns whether PostgreSQL's types and syntax have its meaning.
+    pub(crate) fn is_translated(self) -> bool {
+        self != Self::Untranslated
     }
 }
 
@@ -58,7 +49,7 @@ pub(super) fn translate_operation(
     operator: &mut Operator,
     operands: &mut Vec<Expression>,
 ) -> Result<Option<Expression>> {
-    if inference.role != TextRole::Stored
+    if inference.role.is_translated()
         && let Some(node) = json::translate_json_operation(inference, *operator, operands)?
     {
         return Ok(Some(node));

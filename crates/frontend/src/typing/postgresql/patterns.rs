@@ -14,7 +14,7 @@ pub(super) fn translate_pattern_match(
 ) -> Result<Option<Expression>> {
     let mut has_default_escape = inference.role == TextRole::WireStatement;
     match *operator {
-        Operator::PosixRegexp if inference.role.is_statement() && operands.len() == 2 => {
+        Operator::PosixRegexp if inference.role.is_translated() && operands.len() == 2 => {
             operands.iter().for_each(|operand| inference.expect_type(operand, ColumnType::Text));
             let arguments = operands.drain(..).rev().collect();
             let call = Expression::from_call(POSIX_MATCH_FUNCTION, arguments, ValueType::TRUTH);
@@ -25,8 +25,8 @@ pub(super) fn translate_pattern_match(
             return Ok(None);
         }
         Operator::CaseInsensitiveLike => {
-            (*operator, has_default_escape) = (Operator::Like, inference.role.is_statement());
-            fold_case(inference, operands)?;
+            (*operator, has_default_escape) = (Operator::Like, inference.role.is_translated());
+            fold_case(inference, operands);
         }
         Operator::Like => {}
         _ => return Ok(None),
@@ -38,22 +38,11 @@ pub(super) fn translate_pattern_match(
 }
 
 /// Makes SQLite's `LIKE`, which ignores ASCII case, ignore the case of all letters in `operands`.
-fn fold_case(inference: &mut Inference, operands: &mut [Expression]) -> Result<()> {
-    let has_escape = operands.len() > 2;
-    if has_literal(&operands[1], &|text| !text.is_ascii() || !has_escape && text.contains('\\')) {
-        let subject = "ILIKE with a backslash or a non-ASCII letter in its pattern";
-        inference.require_statement(subject, "LIKE with ESCAPE, or REGEXP '(?i)...'")?;
-    }
-    if inference.role.is_statement() && !operands[1].get_text().is_some_and(str::is_ascii) {
+fn fold_case(inference: &mut Inference, operands: &mut [Expression]) {
+    if inference.role.is_translated() && !operands[1].get_text().is_some_and(str::is_ascii) {
         for operand in &mut operands[..2] {
             inference.expect_type(operand, ColumnType::Text);
             apply_function(operand, FOLD_CASE_FUNCTION, [], ValueType::TEXT);
         }
     }
-    Ok(())
-}
-
-/// Returns whether `value` is computed from a string literal that satisfies `filter`.
-fn has_literal(value: &Expression, filter: &impl Fn(&str) -> bool) -> bool {
-    value.get_text().is_some_and(filter) || value.operands.iter().any(|it| has_literal(it, filter))
 }

@@ -12,6 +12,7 @@ use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::{SchemaVersion, TableId};
 
 use crate::storage::{BranchState, Workspace};
+use crate::upgrade::read_remote_verdicts;
 use crate::{Error, Result};
 
 /// Fails if `merged`, the result of merging `source_commits` of the branch `name` into the current
@@ -29,21 +30,39 @@ pub(super) fn require_published_results(
         return Ok(());
     }
     let history = workspace.get_history();
-    let table = match find_diverged_table(history, merged, source, source_commits, version) {
-        Ok(Some(table)) => table,
-        Ok(None) | Err(HistoryError::EntryNotHeld(_)) => return Ok(()),
+    let finding = match find_diverged_table(history, merged, source, source_commits, version) {
+        Ok(Some(table)) => {
+            format!("the migrations up to {version} have given the table {table} other rows")
+        }
+        Ok(None) | Err(HistoryError::EntryNotHeld(_)) => match find_recomputed_version(workspace) {
+            Some(version) => {
+                format!("the irreproducible migration {version} can have given other rows")
+            }
+            None => return Ok(()),
+        },
         Err(error) => return Err(error.into()),
     };
     Err(Error::refuse_with_hint(
         ErrorCode::SchemaVersion,
-        format!(
-            "the migrations up to {version} have given the table {table} other rows on the branch \
-             {current:?} than on {name}, whose result is published"
-        ),
+        format!("{finding} on the branch {current:?} than on {name}, whose result is published"),
         format!(
             "commit, then run `anabranch switch -c NAME {name}` and `anabranch merge {current}`"
         ),
     ))
+}
+
+/// Returns a version that the current branch has computed itself, although it is irreproducible. A commit
+/// of the branch that reaches a table would otherwise hide the difference in that table.
+fn find_recomputed_version(workspace: &Workspace) -> Option<SchemaVersion> {
+    let (head, state) = (workspace.get_head(), &workspace.state.branch);
+    let verdicts = read_remote_verdicts(workspace, &state.upstream.as_ref()?.remote)?;
+    let mut versions = (1..).map(SchemaVersion).zip(head.get_chain());
+    let found = versions.find(|(version, info)| {
+        *version > state.published_version
+            && verdicts.contains(&(info.chain_hash, false))
+            && !head.list_irreproducible_versions().any(|copied| copied == *version)
+    });
+    found.map(|(version, _)| version)
 }
 
 /// Returns the name of a table whose base at `version` differs between `merged` and `source`, although

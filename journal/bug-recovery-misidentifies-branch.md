@@ -31,12 +31,20 @@ remote, which has no bound and does not follow a copied branch.
 
 ## Cost
 
-Nine bytes in each sync reply and each local branch, clone state 4, and format 2 of a node's branch object. Branches of earlier releases have no ID and
-keep the comparison by commits, with its three faults, until they are created again.
+Nine bytes in each sync reply and each local branch, clone state 4, and format 2 of a node's branch object.
+
+## Branches without an ID
+
+Those of earlier releases first kept the comparison by commits. Scripts with the released binaries then showed faults 1 and 3: a row of the lost branch was deleted without an error.
+
+An ID that is derived from the branch's first own entry was rejected on paper, because a clone whose last contact was with the old release would still lack it.
+The comparison tried to tell own commits from inherited ones, and four testers in a row had found a way to inherit one more. It is gone. The recovery now fails if the
+backup's branch has any commit that the clone lacks, unless the remote has the clone's last entry, and if the clone's log does not reach the backup. That refuses the same branch more
+often. Its hints recover it under another name, or export its rows.
 
 ## Tests
 
 `crates/client/tests/client/reused_branch_names.rs`, and the scripts `remote/recovery_merges_deleted_branch_with_unpulled_source`,
 `remote/recovery_refuses_branch_that_began_with_merge` and `remote/short_log_branch_is_recovered_into_deleted_one`.
-`remote/released_branch_is_recovered_into_deleted_one` covers branches without an ID. One test in `backups.rs` expected a false refusal of the
+The scripts `remote/released_*` cover branches without an ID. One test in `backups.rs` expected a false refusal of the
 same branch, and now expects the rows that its hint had delivered.

@@ -15,7 +15,9 @@ use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
 
 use self::branch_creation::create_remote_branch;
-use self::branch_identity::{require_own_commits, require_same_id};
+use self::branch_identity::{
+    create_unlinked_error, is_unidentified, require_no_other_commits, require_same_id,
+};
 use super::exchange::{Exchange, StepResult};
 use super::grafts::{
     create_grafts, find_backup_end, find_common_entry, find_held_common_entry,
@@ -86,7 +88,7 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
         }
     };
     if !is_identified && !is_grafted {
-        require_own_commits(exchange, index)?;
+        require_no_other_commits(exchange, index, reply.tip.index)?;
     }
     let version = SchemaVersion(reply.chain.len() as u32);
     if !is_grafted {
@@ -181,6 +183,9 @@ fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
             save_recovery_branch(exchange)?;
         }
         return Ok(index);
+    }
+    if is_unidentified(&exchange.update.state.branch, exchange.remote.get_name()) {
+        return Err(create_unlinked_error(exchange.remote.get_name()));
     }
     let (log, nodes, max_index) =
         (exchange.remote.to_log(), stores.get_nodes(), index.min(status.tip.index));

@@ -6,7 +6,7 @@ use anabranch_mirror::RemoteLog;
 use anabranch_protocol::{DEFAULT_BRANCH, SyncReply};
 
 use super::Attachment;
-use super::branch_identity::find_lost_id;
+use super::branch_identity::{create_unlinked_error, find_lost_id, is_unidentified};
 use crate::pending::list_pending_commits;
 use crate::remote::RemoteBranch;
 use crate::storage::{BranchState, Stores};
@@ -111,6 +111,9 @@ fn find_fork_point(
         // Another clone has recovered the older history there, or has grafted it.
         branch.tip
     } else if Some(branch.name.as_str()) == source {
+        if is_unidentified(state, &branch.name) {
+            return Err(create_unlinked_error(&branch.name));
+        }
         find_backup_end(&get_log(&branch.name), nodes, head, index.min(branch.tip.index))?
     } else {
         return Err(Error::refuse_with_hint(

@@ -4,7 +4,6 @@ use std::collections::HashSet;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::Parent;
-use anabranch_mirror::RemoteLog;
 use anabranch_protocol::{BranchId, DEFAULT_BRANCH};
 use anabranch_tree::Direction;
 
@@ -27,84 +26,62 @@ pub(super) fn require_same_id(exchange: &Exchange, id: Option<BranchId>) -> Resu
     }
 }
 
-/// Decides by the logs if the lost branch has no ID. Fails if both branches have entries of their own,
-/// but the last common one, at `common_index`, may be inherited from another branch.
-pub(super) fn require_own_commits(exchange: &mut Exchange, common_index: u64) -> Result<()> {
-    let (log, state) = (exchange.remote.to_log(), &exchange.update.state.branch);
-    let name = &log.branch_name;
-    if name == DEFAULT_BRANCH || state.upstream.as_ref() != Some(&exchange.remote.upstream) {
-        return Ok(());
-    }
-    let branches = log.client.get_database_status()?.branches;
-    let find_branch = |name: &str| branches.iter().find(|branch| branch.name == name);
-    let is_shared = |other: &str, index: u64| -> Result<bool> {
-        let other_log = RemoteLog { branch_name: other.to_owned(), ..log.clone() };
-        Ok(find_branch(other).is_some_and(|branch| index <= branch.tip.index)
-            && log.fetch_entry_reference(index)? == other_log.fetch_entry_reference(index)?)
-    };
-    let is_inherited = |index| is_shared(DEFAULT_BRANCH, index);
-    let mut indexes = find_branch(name).into_iter().flat_map(|it| &it.resumption_indexes).copied();
-    // The index before the end of the backup is the start of its branch, or an earlier restore.
-    let (backup_end, start_index) = (indexes.next_back(), indexes.next_back());
-    let Some(backup_end) = backup_end.filter(|index| *index > common_index) else { return Ok(()) };
-    // The lost branch has received the later pulled entries only as copies from this clone.
-    let last_native_index = state.progress.common_index;
-    let mut has_source = is_inherited(common_index)?
-        || (last_native_index < common_index && Some(common_index) <= start_index);
-    for other in branches.iter().filter(|it| it.name != *name && Some(common_index) <= start_index)
+/// Returns whether `name` is the upstream of `state`, and another branch can have had its name unnoticed.
+pub(super) fn is_unidentified(state: &BranchState, name: &str) -> bool {
+    let is_match = |upstream: &Upstream| upstream.branch == name && upstream.branch_id.is_none();
+    name != DEFAULT_BRANCH && state.upstream.as_ref().is_some_and(is_match)
+}
+
+/// Decides by the logs if the lost branch has no ID. Fails if the remote's branch, whose entries after
+/// `common_index` end at `tip_index`, has lost some of the clone's, and has commits that the clone lacks.
+///
+/// Nothing tells whether those were written on the lost branch, because any commit can be inherited.
+pub(super) fn require_no_other_commits(
+    exchange: &mut Exchange,
+    common_index: u64,
+    tip_index: u64,
+) -> Result<()> {
+    let (state, name) = (&exchange.update.state.branch, exchange.remote.get_name().to_owned());
+    if !is_unidentified(state, &name) || state.upstream.as_ref() != Some(&exchange.remote.upstream)
     {
-        has_source = has_source || is_shared(&other.name, common_index)?;
-    }
-    if !has_source || is_inherited(backup_end)? {
         return Ok(());
     }
-    let nodes = exchange.update.stores.get_nodes();
-    let acknowledging_entry = state.progress.get_acknowledging_entry();
-    let inherited_index =
-        match last_native_index < state.published.index && acknowledging_entry.is_some() {
-            true => state.published.index,
-            false => common_index,
-        };
-    let lost_entry = match inherited_index < state.published.index {
-        true => exchange.update.get_head().find_entry_reference(nodes, common_index + 1)?,
-        // The clone has pulled no entry of the branch.
-        false => acknowledging_entry,
-    };
-    let Some(lost_entry) = lost_entry else { return Ok(()) };
-    // After an earlier restore, another clone can have recovered that entry, or only the commits.
-    let mut lost = vec![Parent::Entry(lost_entry)];
-    // Both branches can have inherited commits that the clone has pushed but not pulled. Their source
-    // can be a deleted branch.
-    let mut inherited_ids = HashSet::new();
-    if let Some(last_index) = start_index.filter(|index| *index > common_index) {
-        let mut index = common_index + 1;
-        while index <= last_index {
-            for entry in log.client.get_entries(name, index..=last_index)? {
-                inherited_ids.extend(entry.commits.iter().map(|accepted| accepted.commit.id()));
-                index += 1;
-            }
-        }
+    if let Some(entry) = state.get_last_upstream_entry()
+        && !exchange.remote.settle_commits(&[Parent::Entry(entry)])?.is_empty()
+    {
+        return Ok(());
     }
-    let indexes = inherited_index + 1..=u64::MAX;
+    let (nodes, mut own_ids) = (exchange.update.stores.get_nodes(), HashSet::new());
+    let indexes = common_index + 1..=u64::MAX;
     for entry in exchange.update.get_head().read_entries(nodes, indexes, Direction::Forward)? {
-        let commits = entry?.commits;
-        // A header follows commits that were copied from another log, which any branch can have.
-        let copied_count =
-            commits.iter().rposition(|it| it.commit.is_header()).map_or(0, |it| it + 1);
-        if let Some(accepted) =
-            commits[copied_count..].iter().find(|it| !inherited_ids.contains(&it.commit.id()))
-        {
-            lost.push(accepted.commit.to_parent());
-            break;
+        own_ids.extend(entry?.commits.iter().map(|accepted| accepted.commit.id()));
+    }
+    let mut index = common_index + 1;
+    while index <= tip_index {
+        for entry in exchange.remote.client.get_entries(&name, index..=tip_index)? {
+            let mut commits = entry.commits.iter().map(|accepted| &accepted.commit);
+            if commits.any(|it| it.is_visible() && !own_ids.contains(&it.id())) {
+                let finding =
+                    "may be another branch of that name: it has commits that this one lacks";
+                return Err(create_error(&name, finding));
+            }
+            index += 1;
         }
     }
-    match exchange.remote.settle_commits(&lost)?.is_empty() {
-        true => Err(create_error(
-            name,
-            "may be another branch of that name: it shares only older commits with this one",
-        )),
-        false => Ok(()),
-    }
+    Ok(())
+}
+
+/// The clone's log shares no entry with the remote's branch `name`, and the lost one has no ID.
+pub(super) fn create_unlinked_error(name: &str) -> Error {
+    Error::refuse_with_hint(
+        ErrorCode::HistoryMismatch,
+        format!(
+            "the remote's branch {name:?} may be another branch of that name: an earlier release created \
+             this one without an ID, and this clone's log does not reach back to the backup"
+        ),
+        "recover the branch first from a clone with a longer log; otherwise `anabranch export` its \
+         tables and `anabranch import` them on a new branch",
+    )
 }
 
 fn create_error(name: &str, finding: &str) -> Error {

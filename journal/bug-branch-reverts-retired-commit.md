@@ -23,11 +23,10 @@ Refusing the retirement while another branch has the version was rejected on pap
 
 ## Cost
 
-One request for such a revert, with a short timeout. If the remote does not answer, the revert is made, and the merge names it as before.
-
-A resolution on a branch can still write to that version (`migration/ours_on_branch_writes_to_retired_version`, an expected failure, found by
-a model tester). The merge into `main` then fails once and names the commit. No fix was built for that.
+One request for such a revert. At first a remote that did not answer within 1 s prevented nothing, and a choice in a merge had the same gap. A model found that by reading.
+The rows of the old version must be in the store, so a test of an offline clone passed until it had fetched them before. Now a branch other than `main` fails with `unavailable`
+after 3 s. `main` needs no answer, because the remote refuses its push.
 
 ## Tests
 
-`branch_refuses_a_revert_at_a_version_that_main_has_retired` in `crates/client/tests/client/retirement/late_commits.rs`, and the script.
+`branch_refuses_a_revert_at_a_version_that_main_has_retired` in `crates/client/tests/client/retirement/late_commits.rs`, the script, and `migration/offline_branch_amends_retired_version`.

@@ -55,4 +55,3 @@ The authors and the tester saw these, or inferred them from the code.
 | `--sql` after `--ours` kept a deleted row, apparently without listing the delete | One random history |
 | `--as-of` before a separating commit of 0.2.0 shows an identical row under another ordinal, or is refused | Seeds 17, 23 and 26 of `released_histories_merge_alike` |
 | Above about 170,000 colliding identical rows, the merge reports conflicts instead of renumbering | A run with 200,000 rows |
-| If the remote does not answer within 1 s, a branch can amend a version that `main` has retired | Reading |

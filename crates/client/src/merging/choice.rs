@@ -217,8 +217,9 @@ impl Merging<'_> {
         {
             return own_version;
         }
-        let version =
-            *self.default_branch_version.get_or_init(|| fetch_first_live_version(self.update));
+        let version = *self
+            .default_branch_version
+            .get_or_init(|| fetch_first_live_version(self.update).unwrap_or_default());
         // The default branch already refuses such a commit of ours, which must still be able to lose.
         let ours = stop.get_incoming_commits().iter().filter(|_| stop.incoming_side == Side::Ours);
         let written = ours.filter_map(|commit| commit.get_oldest_written_version());

@@ -1,6 +1,7 @@
 //! The clone's remotes, and a connection to one branch of one of them.
 
 mod leader_hint;
+mod retired_versions;
 mod work_versions;
 
 use std::collections::HashSet;
@@ -17,7 +18,10 @@ use anabranch_table::SchemaVersion;
 
 pub(crate) use self::leader_hint::read_leader_hint;
 use self::leader_hint::write_leader_hint;
-pub(crate) use self::work_versions::{fetch_first_live_version, list_work_versions};
+pub(crate) use self::retired_versions::{
+    fetch_first_live_version, find_oldest_written_version, require_live_version,
+};
+pub(crate) use self::work_versions::list_work_versions;
 use self::work_versions::{find_delivered_entry, list_reported_versions};
 use crate::storage::{
     CloneState, CloneStorage, RemoteConfig, Stores, Update, Upstream, Workspace, edit_configuration,

@@ -3,12 +3,10 @@
 use std::collections::BTreeSet;
 
 use anabranch_history::{Branch, EntryReference};
-use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::SchemaVersion;
 
 use crate::Result;
-use crate::announcement::create_short_timeout_connections;
-use crate::storage::{BranchState, Update, Workspace};
+use crate::storage::{BranchState, Workspace};
 
 /// Returns the versions, other than its current one, at which `workspace` may hold undelivered work.
 ///
@@ -74,17 +72,4 @@ pub(super) fn find_delivered_entry(
         && state.progress.pushed_position < workspace.get_head().get_end_position();
     let entry = if is_recovering { state.published } else { state.get_last_upstream_entry()? };
     Some((upstream.branch.clone(), entry))
-}
-
-/// Returns the oldest version that the default branch of the upstream's remote has not retired, or
-/// version 0 if the remote does not answer soon.
-pub(crate) fn fetch_first_live_version(update: &Update) -> SchemaVersion {
-    let fetch_version = || {
-        let upstream = update.state.branch.upstream.as_ref()?;
-        let connections = create_short_timeout_connections(&update.storage);
-        let remote = connections.get_remote_branch(update, Some(&upstream.remote)).ok()?;
-        let mut branches = remote.client.get_database_status().ok()?.branches.into_iter();
-        Some(branches.find(|branch| branch.name == DEFAULT_BRANCH)?.first_live_version)
-    };
-    fetch_version().unwrap_or_default()
 }

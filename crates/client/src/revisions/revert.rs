@@ -6,17 +6,16 @@ use anabranch_history::{
     Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, HistoryError, LogTimeline,
 };
 use anabranch_mirror::MissingHistory;
-use anabranch_protocol::DEFAULT_BRANCH;
 
 use super::RevisionReader;
 use super::diff::{is_merge_commit, list_commit_parts};
 use super::rewrite::merge_separated;
-use crate::announcement::{create_short_timeout_connections, finish_merge};
+use crate::announcement::finish_merge;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::widen_branch;
 use crate::pending::find_tips;
-use crate::remote::list_work_versions;
+use crate::remote::{list_work_versions, require_live_version};
 use crate::storage::{CloneStorage, Update};
 use crate::{Error, Result, WriteListing};
 
@@ -91,7 +90,10 @@ pub(crate) fn revert_commit(
     if commit.amendments.is_empty() {
         return Ok(RevertReport { commit: None, writes });
     }
-    require_live_version(&update, commit)?;
+    if let Some(version) = commit.get_oldest_written_version() {
+        let alternative = "print its rows with `anabranch show`, and make the opposite change with `anabranch sql`";
+        require_live_version(&update, version, alternative)?;
+    }
     update.set_head(head);
     update.state.branch.tips = find_tips(&commits);
     finish_merge(update, &work_versions)
@@ -130,30 +132,4 @@ fn merge_revert(
     let content = CommitContent { parents: update.list_parents(), amendments, ..header.clone() };
     let result = merge_separated(update, vec![Commit::new(content)], CommitKind::Regular)?;
     Ok(result.map(|(commits, head)| MergedRevert { commits, head, report }))
-}
-
-/// Fails if `revert` writes to an older version that the remote's default branch has retired, so that it
-/// could never merge this branch. A remote that does not answer prevents nothing.
-fn require_live_version(update: &Update, revert: &Commit) -> Result<()> {
-    let version = revert.get_oldest_written_version().filter(|it| *it < update.get_version());
-    let Some((version, upstream)) = version.zip(update.state.branch.upstream.as_ref()) else {
-        return Ok(());
-    };
-    let connections = create_short_timeout_connections(&update.storage);
-    let remote = connections.get_remote_branch(update, Some(&upstream.remote));
-    let Some(status) = remote.ok().and_then(|it| it.client.get_database_status().ok()) else {
-        return Ok(());
-    };
-    let mut branches = status.branches.iter();
-    if !branches.any(|it| it.name == DEFAULT_BRANCH && version < it.first_live_version) {
-        return Ok(());
-    }
-    Err(Error::refuse_with_hint(
-        ErrorCode::SchemaVersion,
-        format!(
-            "the commit was written at schema version {version}, which the remote's branch \
-             {DEFAULT_BRANCH:?} has retired"
-        ),
-        "print its rows with `anabranch show`, and make the opposite change with `anabranch sql`",
-    ))
 }

@@ -12,6 +12,7 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{
     Branch, Commit, CommitKind, Conflict, History, LogTimeline, MergeRequest, Parent, Upgrade,
 };
+use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::SchemaVersion;
 
 use self::branch::merge_branch;
@@ -26,6 +27,7 @@ use crate::commit_factory::Signature;
 use crate::connections::ConnectionCache;
 use crate::merging::undeliverable::list_deliverable_commits;
 use crate::pending::{MAX_BATCH_SIZE, estimate_decoded_size};
+use crate::remote::{find_oldest_written_version, require_live_version};
 use crate::storage::{Update, Workspace};
 use crate::uncommitted::drop_retracted_commits;
 use crate::{Error, Result};
@@ -186,7 +188,29 @@ impl StageMerger<'_> {
             }
         }
         require_deliverable_size(parts.iter().chain(&own_commit).map(estimate_decoded_size).sum())?;
+        if draft.has_choice() {
+            self.require_live_resolution(stage, parts.iter().chain(&own_commit))?;
+        }
         Ok(Ok(StageResult { branch, commits, merged_commit_count, own_commit }))
+    }
+
+    /// Fails if the `resolution` of `stage` may write at a version that the default branch has retired. The
+    /// choice avoids that only if the remote has answered it.
+    fn require_live_resolution<'c>(
+        &self,
+        stage: &Stage,
+        resolution: impl Iterator<Item = &'c Commit>,
+    ) -> Result<()> {
+        // Our own commits at such a version must still be able to lose.
+        let ours = stage.commits.iter().filter(|_| stage.incoming.0 == Side::Ours);
+        let is_new = |version: &_| find_oldest_written_version(ours).is_none_or(|it| *version < it);
+        match find_oldest_written_version(resolution).filter(is_new) {
+            Some(version) if self.update.state.branch_name != DEFAULT_BRANCH => {
+                let alternative = "run `anabranch merge --abort`, and resolve the conflict again";
+                require_live_version(self.update, version, alternative)
+            }
+            _ => Ok(()),
+        }
     }
 }
 

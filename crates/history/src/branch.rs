@@ -139,6 +139,21 @@ impl Branch {
         SchemaVersion(self.chain.partition_point(|info| info.entry_index <= index) as u32)
     }
 
+    /// Returns the index of the last entry at which `version` or an older one was the newest.
+    pub fn get_version_end(&self, version: SchemaVersion) -> u64 {
+        self.chain.get(version.0 as usize).map_or(self.tip.index, |next| next.entry_index - 1)
+    }
+
+    /// Returns the tree of the held entries.
+    pub fn get_log_tree(&self) -> &LayeredTree {
+        &self.log
+    }
+
+    /// Returns the tree of the migration and the schema of each version.
+    pub fn get_version_records(&self) -> &Tree {
+        &self.version_records
+    }
+
     /// Returns the hash of the whole migration chain.
     pub fn get_chain_hash(&self) -> ChainHash {
         self.chain.last().map(|info| info.chain_hash).unwrap_or_default()
@@ -208,7 +223,7 @@ impl Branch {
     }
 
     /// Writes the tree nodes that are only in memory, without a sync, and frees them if they are many.
-    pub(crate) fn spill_trees(&mut self, nodes: &NodeStore) -> Result<()> {
+    pub fn spill_trees(&mut self, nodes: &NodeStore) -> Result<()> {
         if self.get_unpersisted_bytes() > MAX_UNPERSISTED_SIZE {
             let mut trees = Vec::new();
             self.visit_trees(&mut |tree| trees.push(tree.clone()));
@@ -232,6 +247,13 @@ impl Branch {
         self.first_live_version = self.first_live_version.max(SchemaVersion(version.0 + 1));
         self.release_versions_below(self.first_live_version);
         self.lineage.retain(|&version, _| version > self.first_live_version);
+    }
+
+    /// Retires the versions that `later`, a later state of the same log, has retired.
+    pub fn adopt_retirements(&mut self, later: &Self) {
+        if later.first_live_version > self.first_live_version {
+            self.retire(SchemaVersion(later.first_live_version.0 - 1));
+        }
     }
 
     pub(crate) fn get_state(&self, version: SchemaVersion) -> Result<&VersionState> {

@@ -80,6 +80,7 @@ pub struct History {
     pub(crate) max_merge_size: usize,
     pub(crate) max_check_cost: Option<u64>,
     pub(crate) allows_repetitions: bool,
+    pub(crate) remote_timeline: Option<Arc<crate::RemoteTimeline>>,
     evaluation_limits: Option<EvaluationLimits>,
 }
 
@@ -94,6 +95,7 @@ impl History {
             max_merge_size: usize::MAX,
             max_check_cost: None,
             allows_repetitions: false,
+            remote_timeline: None,
             evaluation_limits: None,
         }
     }
@@ -141,6 +143,11 @@ impl History {
     /// sets of ancestors that they hold exceed `max_merge_size` bytes. By default there is no limit.
     pub fn with_max_merge_size(self, max_merge_size: usize) -> Self {
         Self { max_merge_size, ..self }
+    }
+
+    /// Returns a history whose merges look the remote's entries up in `source`, instead of reading them.
+    pub fn with_remote_timeline(self, source: Arc<dyn crate::TimelineSource>) -> Self {
+        Self { remote_timeline: Some(Arc::new(crate::RemoteTimeline::new(source))), ..self }
     }
 
     /// Returns the store of all trees.

@@ -68,6 +68,6 @@ pub use resolve::{ConflictOrigin, Side, compute_copy_identity};
 pub use stamp::Ancestors;
 pub use target::{WriteId, WriteTarget};
 pub use timeline::{
-    IndexPartition, LogTimeline, Lookup, RecordVisitor, StoredWriteIndex, Timeline, TimelineQuery,
-    TimelineRecords, WriteIndex,
+    IndexPartition, LogTimeline, Lookup, RecordVisitor, RemoteTimeline, StoredWriteIndex, Timeline,
+    TimelineQuery, TimelineRecords, TimelineSource, WriteIndex,
 };

@@ -242,7 +242,7 @@ impl Branch {
     }
 
     /// Like [`Self::read_entries`], in batches of bounded size.
-    pub(crate) fn read_entry_batches(
+    pub fn read_entry_batches(
         &self,
         nodes: &NodeStore,
         indexes: RangeInclusive<u64>,

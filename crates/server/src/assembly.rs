@@ -27,9 +27,10 @@ use crate::peer_service::PeerService;
 use crate::pipeline::{JobQueue, Pipeline, PushMerger, RoundRunner};
 use crate::push::PushScheduler;
 use crate::relay::RelayTarget;
+use crate::roots::{RootBuilder, RootRetainer};
 use crate::service::{
-    BranchHandler, ClientService, DownloadHandler, FeedHandler, Handlers, PageReader, SyncHandler,
-    UpgradeHandler, UploadHandler,
+    BranchHandler, ClientService, DownloadHandler, FeedHandler, Handlers, LazyHandler, PageReader,
+    SyncHandler, UpgradeHandler, UploadHandler,
 };
 use crate::state::State;
 use crate::state_store::StateStore;
@@ -51,15 +52,16 @@ pub(crate) struct Components {
     pub checkpointer: Arc<Checkpointer>,
     pub stop_signal: StopSignal,
     pub relay_target: Arc<RelayTarget>,
+    pub root_retainer: Arc<RootRetainer>,
     disk_monitor: Arc<DiskMonitor>,
-    storage: Arc<Storage>,
+    pub storage: Arc<Storage>,
     pub states: Arc<StateStore>,
     backlog: Arc<CheckpointBacklog>,
     last_seen: Arc<LastSeenTracker>,
     /// Merges pushes on the leader and replays entries on a follower. No background work runs on
     /// these threads.
     merge_threads: Arc<ThreadPool>,
-    metrics: Arc<Metrics>,
+    pub metrics: Arc<Metrics>,
 }
 
 impl Components {
@@ -122,11 +124,22 @@ impl Components {
             is_hung: Default::default(),
             problem: Default::default(),
         };
+        let root_retainer = RootRetainer {
+            cluster: cluster.clone(),
+            storage: storage.clone(),
+            states: states.clone(),
+            builder: Arc::new(RootBuilder::new(storage.clone(), states.clone(), metrics.clone())),
+            stop_signal: stop_signal.clone(),
+            retention_seconds: limits.root_retention_seconds,
+            max_distance: limits.root_rebuild_commit_count,
+            queues: Default::default(),
+        };
         let merge_thread_count = get_core_count().min(MAX_MERGE_THREAD_COUNT);
         let components = Self {
             merge_threads: Arc::new(create_pool("merge", merge_thread_count)?),
             backlog: Arc::new(CheckpointBacklog::new(states.clone(), limits.checkpoint_mib << 20)),
             relay_target: Arc::new(RelayTarget::new()),
+            root_retainer: Arc::new(root_retainer),
             disk_monitor: Arc::new(disk_monitor),
             last_seen: Arc::new(last_seen),
             reporter: Arc::new(reporter),
@@ -160,6 +173,7 @@ impl Components {
             last_seen: self.last_seen.clone(),
             reporter: self.reporter.clone(),
             relay_target: self.relay_target.clone(),
+            root_retainer: self.root_retainer.clone(),
         };
         Machine {
             checkpointer: self.checkpointer.clone(),
@@ -213,6 +227,11 @@ impl Components {
             self.pipeline.clone(),
         );
         let feed = FeedHandler::new(self.storage.clone(), self.states.clone(), admission.clone());
+        let lazy = Arc::new(LazyHandler {
+            storage: self.storage.clone(),
+            retainer: self.root_retainer.clone(),
+            admission: admission.clone(),
+        });
         Handlers {
             feed: Arc::new(feed),
             sync: Arc::new(SyncHandler {
@@ -222,6 +241,7 @@ impl Components {
                 last_seen: self.last_seen.clone(),
                 metrics: self.metrics.clone(),
                 pages: pages.clone(),
+                lazy: lazy.clone(),
                 scheduler,
             }),
             downloads: Arc::new(DownloadHandler {
@@ -250,6 +270,7 @@ impl Components {
             last_seen: self.last_seen.clone(),
             reporter: self.reporter.clone(),
             pages,
+            lazy,
         }
     }
 
@@ -306,6 +327,8 @@ impl Components {
         let collector = Arc::new(self.create_collector());
         tokio::spawn(self.backlog.clone().request_checkpoints(self.cluster.clone()));
         tokio::spawn(self.last_seen.clone().replicate_periodically());
+        tokio::spawn(self.root_retainer.clone().send_notices());
+        tokio::spawn(self.root_retainer.clone().retain_roots());
         tokio::spawn(collector.clone().collect_periodically());
         tokio::spawn(collector.request_collections());
         tokio::spawn(self.disk_monitor.clone().check_periodically());

@@ -112,9 +112,12 @@ impl GarbageCollector {
         };
         let store = self.storage.get_disk().reopen()?;
         let report = store.collect_garbage(&options).inspect_err(|error| {
-            // Reading the chunk repairs it for the next collection.
-            if let StoreError::Corrupt { hash, .. } = error {
-                drop(self.storage.get_nodes().get_chunk_store().get_chunk(hash));
+            // Reading the chunk repairs it for the next collection. One that no peer has may belong
+            // only to retained roots.
+            if let StoreError::Corrupt { hash, .. } = error
+                && self.storage.get_nodes().get_chunk_store().get_chunk(hash).is_err()
+            {
+                self.storage.roots.discard_all();
             }
         })?;
         self.metrics.garbage_collection_duration.record(start_time.elapsed());
@@ -127,6 +130,7 @@ impl GarbageCollector {
     fn list_live_roots(&self) -> Result<Vec<ChunkHash>> {
         let mut runs = self.builds.list_runs();
         let mut roots = self.storage.leases.list_roots();
+        roots.extend(self.storage.roots.list_objects());
         let (states, staged_runs) = self.states.list_live_states();
         runs.extend(staged_runs);
         for state in states {

@@ -99,6 +99,10 @@ pub struct Limits {
     pub query_cpu_seconds: u64,
     /// The size of that task's results or temporary files, before the allowance for its input.
     pub query_output_mib: u64,
+    /// How long the state that a lazy clone reads is retained after its last use.
+    pub root_retention_seconds: u64,
+    /// The most commits that a read replays or undoes to rebuild such a state.
+    pub root_rebuild_commit_count: u64,
 }
 
 impl Default for Limits {
@@ -116,6 +120,8 @@ impl Default for Limits {
             upgrade_thread_count: None,
             query_cpu_seconds: 30,
             query_output_mib: 1024,
+            root_retention_seconds: 3600,
+            root_rebuild_commit_count: 50_000,
         }
     }
 }

@@ -44,6 +44,7 @@ mod process;
 mod push;
 mod relay;
 mod response;
+mod roots;
 mod service;
 mod state;
 mod state_store;

@@ -55,6 +55,9 @@ pub(crate) struct Metrics {
     pub sent_bytes: Counter,
     pub repaired_chunks: Counter,
     pub completed_scrubs: Counter,
+    pub written_roots: Counter,
+    /// The commits that were replayed or undone for those roots.
+    pub root_distance: Counter,
     /// The chunks that the running scrub has read, and that the last complete one read.
     pub scrub_progress: Counter,
     pub last_scrub_size: Counter,
@@ -113,6 +116,8 @@ impl Exposition {
             ("sent_bytes_total", "Bytes of responses to clients.", &metrics.sent_bytes),
             ("repaired_chunks_total", "Chunks restored from peers.", &metrics.repaired_chunks),
             ("scrubs_total", "Complete scrubs of the store.", &metrics.completed_scrubs),
+            ("written_roots_total", "Roots written for lazy clones.", &metrics.written_roots),
+            ("root_commits_total", "Commits replayed or undone for them.", &metrics.root_distance),
         ] {
             self.add_header(name, "counter", help);
             self.add_sample(name, "", counter.get());

@@ -92,6 +92,7 @@ impl MonitoringServer {
             ("pending_pushes", "Pushes that await their merge.", self.pipeline.get_pending_count()),
             ("unpersisted_bytes", "Tree nodes only in memory.", state.get_unpersisted_bytes()),
             ("store_bytes", "The size of the chunk store.", store_bytes),
+            ("retained_roots", "Roots of lazy clones.", self.storage.roots.count_roots() as u64),
             ("scrub_progress_chunks", "Chunks read by this scrub.", metrics.scrub_progress.get()),
             ("last_scrub_chunks", "Chunks read by the last scrub.", metrics.last_scrub_size.get()),
             (

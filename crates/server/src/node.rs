@@ -139,6 +139,9 @@ impl Drop for RunningNode {
         components.builds.stop();
         runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
         self.pipeline_thread.take().map(JoinHandle::join);
+        if let Err(error) = components.storage.save_root_list() {
+            tracing::warn!(%error, "cannot save the list of retained roots");
+        }
     }
 }
 

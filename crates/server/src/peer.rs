@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, ServerError};
 use crate::response::decode_response;
+use crate::roots::RootKey;
 use crate::state::UpgradeId;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -49,6 +50,8 @@ pub(crate) enum PeerRequest {
     Relay { token: TokenHash, request: Bytes },
     /// Makes the leader gather the last-seen updates now. Replies with `()`.
     ReplicateLastSeen,
+    /// Has the node retain roots that the caller has sent to lazy clones. Replies with `()`.
+    RetainRoots(Vec<RootKey>),
 }
 
 impl Record for PeerRequest {

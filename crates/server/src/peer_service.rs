@@ -15,6 +15,7 @@ use crate::last_seen::LastSeenTracker;
 use crate::peer::{PeerFetcher, PeerRequest};
 use crate::relay::RelayTarget;
 use crate::response::{encode_failure, encode_reply};
+use crate::roots::RootRetainer;
 use crate::state_store::StateStore;
 use crate::status::StatusReporter;
 use crate::storage::Storage;
@@ -28,6 +29,7 @@ pub(crate) struct PeerService {
     pub last_seen: Arc<LastSeenTracker>,
     pub reporter: Arc<StatusReporter>,
     pub relay_target: Arc<RelayTarget>,
+    pub root_retainer: Arc<RootRetainer>,
 }
 
 /// Stops a copy before it fills the disk.
@@ -61,6 +63,10 @@ impl PeerService {
             PeerRequest::TakeLastSeen => Ok(encode_reply(&self.last_seen.take_updates())),
             PeerRequest::ReplicateLastSeen => {
                 self.last_seen.request_replication();
+                Ok(encode_reply(&()))
+            }
+            PeerRequest::RetainRoots(keys) => {
+                self.root_retainer.receive_notices(keys);
                 Ok(encode_reply(&()))
             }
             PeerRequest::IsBuilt(id) => Ok(encode_reply(

@@ -135,6 +135,40 @@ impl TestCluster {
         !self.get_node(index).components.builds.list_runs().is_empty()
     }
 
+    /// Returns how many roots of lazy clones the node with `index` retains.
+    pub fn count_retained_roots(&self, index: usize) -> usize {
+        self.get_node(index).components.storage.roots.count_roots()
+    }
+
+    /// Returns how many roots the node with `index` has written since its start, and how many commits
+    /// it has replayed or undone for them.
+    pub fn count_root_work(&self, index: usize) -> (u64, u64) {
+        let metrics = &self.get_node(index).components.metrics;
+        (metrics.written_roots.get(), metrics.root_distance.get())
+    }
+
+    /// Makes every running node forget the roots of lazy clones, and delete the chunks that only those
+    /// need. A read rebuilds such a root unless [`Limits::root_rebuild_commit_count`] is too low.
+    pub fn expire_roots(&self) {
+        // A notice that is on its way would restore its root.
+        let nodes = || self.nodes.iter().flatten();
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        while !nodes().chain(nodes()).all(|node| node.components.root_retainer.is_idle()) {
+            assert!(Instant::now() < deadline, "the nodes keep building roots");
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        for node in nodes() {
+            let storage = &node.components.storage;
+            storage.roots.discard_all();
+            storage.save_root_list().expect("cannot save the list of roots");
+            // The first collection may find the store locked by an automatic one.
+            while let Err(error) = node.collect_garbage() {
+                assert!(Instant::now() < deadline, "cannot collect garbage: {error}");
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        }
+    }
+
     /// Shuts the node with `index` down gracefully.
     pub fn stop_node(&mut self, index: usize) {
         self.nodes[index] = None;

@@ -83,14 +83,13 @@ impl<'a> PathCollector<'a> {
         self.chunks
     }
 
-    /// Adds the chunks of `query`. After an error, the chunks that were read remain collected.
-    pub fn add_query(&mut self, query: &PathQuery) -> Result<()> {
-        let chunk = self.nodes.get_chunk_store().get_chunk(&query.subtree)?;
-        if query.target == PathTarget::Node {
-            self.add_chunk(&chunk);
+    /// Adds `subtree`, which is the chunk that `query` names, and the chunks of its path. After an
+    /// error, the chunks that were read remain collected.
+    pub fn add_query(&mut self, subtree: Chunk, query: &PathQuery) -> Result<()> {
+        if !self.add_chunk(&subtree) || query.target == PathTarget::Node {
             return Ok(());
         }
-        self.add_path(Arc::new(Node::decode(chunk, Vec::new())?), query)
+        self.add_path(Arc::new(Node::decode(subtree, Vec::new())?), query)
     }
 
     /// Adds the path of `tree`, which may be in memory, to `target`.

@@ -210,6 +210,18 @@ impl Layer {
         slots[first_index..].iter().take_while(move |slot| slot.subject_hash == hash)
     }
 
+    /// Returns the position and the value of each record of `subject` from `first_position` on.
+    pub fn find_records<'a>(
+        &'a self,
+        subject: &'a [u8],
+        first_position: u64,
+    ) -> impl Iterator<Item = (u64, &'a [u8])> {
+        self.find_slots(hash_subject(subject), first_position).filter_map(move |slot| {
+            let (found, rest) = self.get_record(slot).split_at(slot.subject_length as usize);
+            (found == subject).then(|| (slot.position, &rest[POSITION_LENGTH..]))
+        })
+    }
+
     /// Returns the union of this layer and the `newer` one.
     pub fn merge(&self, newer: &Self) -> Self {
         let offset = self.blocks.len() as u32;

@@ -8,6 +8,7 @@ mod copies;
 mod layer;
 mod log_timeline;
 mod partition;
+mod queries;
 mod reader;
 mod records;
 mod recovery_grafts;
@@ -23,7 +24,7 @@ pub use partition::IndexPartition;
 pub(crate) use reader::{TimelineReader, WriteFilter};
 pub(crate) use records::{list_commit_records, list_effect_records, list_entry_records};
 pub(crate) use recovery_grafts::{RecoveryGraft, get_loss_time};
-pub use remote::{TimelineQuery, TimelineRecords};
+pub use remote::{RemoteTimeline, TimelineQuery, TimelineRecords, TimelineSource};
 pub use write_index::{StoredWriteIndex, WriteIndex};
 
 use crate::{Branch, Result};
@@ -39,7 +40,12 @@ pub struct Lookup<'a> {
     skipped: &'a SkippedCopies,
 }
 
-impl Lookup<'_> {
+impl<'a> Lookup<'a> {
+    /// Returns a lookup that skips no commit.
+    pub fn new(subject: &'a [u8], first_position: u64) -> Self {
+        Self { subject, first_position, skipped: &SkippedCopies::None }
+    }
+
     /// Returns the first position at which the records of the commits copied from `source` are needed.
     fn get_first_position_of(&self, source: u64) -> u64 {
         self.first_position.max(self.skipped.get_end_position(source))

@@ -126,6 +126,19 @@ impl WriteIndex {
         &self.stored
     }
 
+    /// Returns the partitions that can have records at `positions`, oldest first.
+    pub(super) fn list_partitions(&self, positions: std::ops::Range<u64>) -> &[IndexPartition] {
+        let partitions = &self.stored.partitions;
+        let start = partitions.partition_point(|it| it.end_position <= positions.start);
+        let end = partitions.partition_point(|it| it.end_position < positions.end) + 1;
+        partitions.get(start..end.min(partitions.len())).unwrap_or_default()
+    }
+
+    /// Returns the records that are only in memory, oldest first.
+    pub(super) fn list_layers(&self) -> impl Iterator<Item = &Layer> {
+        self.layers.iter().map(|layer| &**layer)
+    }
+
     /// Derives the whole index of `branch` from its log, and writes it without a sync.
     pub fn rebuild(nodes: &NodeStore, branch: &Branch) -> Result<StoredWriteIndex> {
         let mut index = Self::default();
@@ -205,7 +218,7 @@ impl Timeline for WriteIndex {
                 partition.scan_records(nodes, lookup, visit)?;
             }
         }
-        scan_layers(self.layers.iter().map(|layer| &**layer), lookup, visit)
+        scan_layers(self.list_layers(), lookup, visit)
     }
 }
 

@@ -27,11 +27,20 @@ impl RemoteClient {
     /// fit in one reply. `roots` are those that the subtrees may belong to, the most likely first.
     pub fn get_paths(&self, roots: &[RootId], queries: &[PathQuery]) -> Result<Vec<Chunk>> {
         let Some(first) = queries.first() else { return Ok(Vec::new()) };
-        let packed: PackedChunks = self.call_any_node(&Request::GetPaths {
+        let request = Request::GetPaths {
             database: self.get_database()?,
             roots: roots.iter().take(MAX_ROOT_COUNT).cloned().collect(),
             queries: queries.iter().take(MAX_QUERY_COUNT).cloned().collect(),
-        })?;
+        };
+        let mut result = self.call_any_node::<PackedChunks>(&request);
+        // A node that has joined or restarted may lack a root that another one retains.
+        for _ in 1..self.url.get_addresses().len() {
+            if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::RootExpired) {
+                self.router.lock().select_next_node();
+                result = self.call_any_node(&request);
+            }
+        }
+        let packed = result?;
         let chunks = packed.unpack(MAX_CHUNK_BATCH_LENGTH)?;
         if chunks.first().map(Chunk::hash) != Some(first.subtree) {
             let message = format!("the remote's reply does not start with chunk {}", first.subtree);
@@ -40,14 +49,14 @@ impl RemoteClient {
         Ok(chunks)
     }
 
-    /// Returns the history records up to `entry` for a non-empty prefix of `queries`. `branch` is the
-    /// one of the database's branches that most likely has the entry.
+    /// Implements [`anabranch_history::TimelineSource::scan_timeline`]. `branch` is the one of the
+    /// database's branches that most likely has `entry`.
     pub fn scan_timeline(
         &self,
         branch: &str,
         entry: EntryReference,
         queries: &[TimelineQuery],
-    ) -> Result<Vec<TimelineRecords>> {
+    ) -> Result<Option<Vec<TimelineRecords>>> {
         let queries = queries.iter().take(MAX_QUERY_COUNT).cloned().collect();
         self.call_any_node(&Request::ScanTimeline {
             path: self.create_path(branch)?,

@@ -69,6 +69,11 @@ impl Router {
         self.addresses[self.current_index].clone()
     }
 
+    /// Makes the next listed node serve reads.
+    pub fn select_next_node(&mut self) {
+        self.current_index = (self.current_index + 1) % self.addresses.len();
+    }
+
     pub fn record_success(&mut self, address: &str, target: Target) {
         if target == Target::Leader {
             (self.leader, self.unreachable_leader) = (Some(address.to_owned()), None);
@@ -102,7 +107,7 @@ impl Router {
         self.leader.take_if(|leader| leader == address);
         self.relay.take_if(|(relay, _)| relay == address);
         if self.addresses[self.current_index] == address {
-            self.current_index = (self.current_index + 1) % self.addresses.len();
+            self.select_next_node();
         }
         if is_silent {
             self.silent_nodes.push((address.to_owned(), Instant::now() + SILENT_NODE_DELAY));

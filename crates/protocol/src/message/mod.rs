@@ -84,7 +84,7 @@ pub enum Request {
     /// first chunk is the subtree of the first query.
     GetPaths { database: String, roots: Vec<RootId>, queries: Vec<PathQuery> },
     /// Replies with the [`anabranch_history::TimelineRecords`] up to `entry`, for a non-empty prefix
-    /// of `queries`. Any branch of the database may have the entry.
+    /// of `queries`. The reply is `None` if no branch of the database has the entry.
     ScanTimeline { path: BranchPath, entry: EntryReference, queries: Vec<TimelineQuery> },
     /// Replies with a [`FeedPage`].
     ReadFeed(BranchPath, Box<FeedRequest>),

@@ -166,7 +166,7 @@ pub struct SyncReply {
     pub pulled: Option<Pulled>,
     /// Proves what the remote had committed. It stops a sole voter that is rolled back later.
     pub receipt: Vec<u8>,
-    /// The answer to [`SyncRequest::root`], if the request had one.
+    /// The answer to [`SyncRequest::root`], if the request had one, unless its version is retired.
     pub root: Option<Box<Root>>,
 }
 

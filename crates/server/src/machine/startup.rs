@@ -29,6 +29,7 @@ pub(super) fn repair_lost_files(
         status => {
             tracing::error!(?status, "the store is damaged, and is repaired before the node votes");
             builds.remove_files_except(&[]);
+            storage.roots.discard_all();
             disk.remove_inventory()?;
         }
     }

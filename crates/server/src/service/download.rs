@@ -7,7 +7,6 @@ use anabranch_history::HistoryError;
 use anabranch_protocol::{BackupLease, BranchLease, BranchPath};
 use anabranch_table::SchemaVersion;
 
-use super::pages::get_version_end;
 use crate::error::{Result, ServerError};
 use crate::state::State;
 use crate::state_store::StateStore;
@@ -65,7 +64,7 @@ impl DownloadHandler {
         }
         let oldest =
             oldest_version.unwrap_or(version).clamp(log.branch.get_first_live_version(), version);
-        let entry_index = get_version_end(&log.branch, version);
+        let entry_index = log.branch.get_version_end(version);
         // A state that was leased before a retirement claims that the retired version is live.
         let leased =
             self.storage.leases.renew_branch(log.id, entry_index, oldest).filter(|(_, branch)| {

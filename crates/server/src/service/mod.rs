@@ -11,7 +11,9 @@ mod download;
 mod entry_cache;
 mod feed;
 mod fence;
+mod lazy;
 mod pages;
+mod root_chunks;
 mod sync;
 mod upgrade;
 mod upload;
@@ -29,6 +31,8 @@ pub(crate) use self::branches::BranchHandler;
 pub(crate) use self::download::DownloadHandler;
 pub(crate) use self::feed::FeedHandler;
 use self::fence::create_fence;
+pub(crate) use self::lazy::LazyHandler;
+use self::lazy::PathRequest;
 pub(crate) use self::pages::PageReader;
 use self::pages::{ChunkRequest, EntryRequest};
 pub(crate) use self::sync::SyncHandler;
@@ -49,6 +53,7 @@ use crate::response::{encode_failure, encode_reply, encode_result};
 use crate::state::State;
 use crate::state_store::StateStore;
 use crate::status::StatusReporter;
+use crate::storage::Storage;
 use crate::task::run_blocking;
 
 /// No request of the read role is longer, so a longer one is authorized before it is decoded.
@@ -75,6 +80,7 @@ pub(crate) struct Handlers {
     pub sync: Arc<SyncHandler>,
     pub feed: Arc<FeedHandler>,
     pub pages: Arc<PageReader>,
+    pub lazy: Arc<LazyHandler>,
     pub downloads: Arc<DownloadHandler>,
     pub uploads: Arc<UploadHandler>,
     pub branches: Arc<BranchHandler>,
@@ -186,7 +192,7 @@ impl ClientService {
         reservation: Reservation,
     ) -> Result<Bytes> {
         use Request as R;
-        let Handlers { pages, downloads, uploads, upgrades, last_seen, reporter, .. } =
+        let Handlers { lazy, pages, downloads, uploads, upgrades, last_seen, reporter, .. } =
             &self.handlers;
         match request {
             R::Sync(..) | R::Relay(_) | R::GetNodeStatus => {
@@ -239,9 +245,22 @@ impl ClientService {
                 self.cluster.get_leadership()?;
                 Ok(encode_reply(&create_fence(&state, deleted_branch.as_ref())))
             }
-            R::GetRoot { .. } | R::GetPaths { .. } | R::ScanTimeline { .. } => Err(
-                ServerError::refuse(ErrorCode::UnsupportedFormat, "the node serves no lazy clone"),
-            ),
+            R::GetRoot { path, history, request } => {
+                let (current, checked_path) = (Arc::clone(&state), path.clone());
+                let check = move |storage: &Storage| {
+                    current.require_history(storage.get_nodes(), &checked_path, &history)
+                };
+                run_blocking(&lazy.storage, check).await?;
+                Ok(encode_reply(&lazy.get_root(&state, &path, request).await?.0))
+            }
+            R::GetPaths { database, roots, queries } => {
+                let request = PathRequest { database, roots, queries, is_restricted: false };
+                lazy.get_paths(state, request).await
+            }
+            R::ScanTimeline { path, entry, queries } => {
+                reply_blocking(lazy, move |it| it.scan_timeline(&state, &path, &entry, &queries))
+                    .await
+            }
             R::Change(fence, change) => self.handle_change(state, fence, change, reservation).await,
         }
     }

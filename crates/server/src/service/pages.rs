@@ -121,13 +121,7 @@ impl PageReader {
 
 /// Returns the index of the last entry that `pull` may receive.
 pub(super) fn get_last_index(branch: &Branch, pull: &PullRequest) -> u64 {
-    pull.max_version.map_or(branch.get_tip().index, |version| get_version_end(branch, version))
-}
-
-/// Returns the index of the last entry at which `version` or an older one was the newest.
-pub(super) fn get_version_end(branch: &Branch, version: SchemaVersion) -> u64 {
-    let next = branch.get_chain().get(version.0 as usize);
-    next.map_or(branch.get_tip().index, |next| next.entry_index - 1)
+    pull.max_version.map_or(branch.get_tip().index, |version| branch.get_version_end(version))
 }
 
 pub(super) struct EntryRequest {

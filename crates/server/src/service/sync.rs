@@ -8,11 +8,12 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{Commit, CommitId, EntryReference, Parent, Push};
 use anabranch_protocol::{
     BranchPath, CloneId, CloneIdentity, DatabaseId, ExpectedHistory, Failure, MAX_HASH_COUNT,
-    PullRequest, PushStatus, Role, Settlement, SyncReply, SyncRequest, TokenHash,
+    PullRequest, PushStatus, Role, RootRequest, Settlement, SyncReply, SyncRequest, TokenHash,
 };
 use anabranch_table::SchemaVersion;
 use bytes::Bytes;
 
+use super::lazy::LazyHandler;
 use super::pages::{PageReader, get_last_index};
 use crate::admission::Reservation;
 use crate::authorization::authorize_token;
@@ -42,6 +43,7 @@ struct SyncScope {
     database_id: Option<DatabaseId>,
     required_entry: Option<EntryReference>,
     pull: Option<PullRequest>,
+    root: Option<RootRequest>,
     /// The log before the push and the IDs of its late commits, if it has any.
     earlier_log: Option<(Arc<BranchLog>, HashSet<CommitId>)>,
 }
@@ -52,6 +54,7 @@ pub(crate) struct SyncHandler {
     pub states: Arc<StateStore>,
     pub scheduler: PushScheduler,
     pub pages: Arc<PageReader>,
+    pub lazy: Arc<LazyHandler>,
     pub last_seen: Arc<LastSeenTracker>,
     pub metrics: Arc<Metrics>,
 }
@@ -72,10 +75,11 @@ impl SyncHandler {
             claim_guard,
             pull,
             receipt,
-            root: _,
+            root,
         } = request;
         self.cluster.get_node()?.check_receipt(&receipt)?;
-        let mut scope = SyncScope { path, database_id, required_entry, pull, earlier_log: None };
+        let mut scope =
+            SyncScope { path, database_id, required_entry, pull, root, earlier_log: None };
         if commits.is_empty() {
             let state = self.read_pull_state(&scope).await?;
             authorize_token(&state, token_hash, Role::Read)?;
@@ -211,9 +215,10 @@ impl SyncHandler {
     async fn create_sync_reply(
         self: &Arc<Self>,
         state: Arc<State>,
-        scope: SyncScope,
+        mut scope: SyncScope,
         push_status: Option<PushStatus>,
     ) -> Result<Bytes> {
+        let (root, state) = self.lazy.pull_root(state, &scope.path, scope.root.take()).await?;
         let tip = state.get_log(&scope.path)?.branch.get_tip();
         let entry_count =
             scope.pull.as_ref().map_or(0, |p| tip.index.saturating_sub(p.after.index));
@@ -248,7 +253,7 @@ impl SyncHandler {
                     .map(|pull| handler.pages.pull_entries(log, &pull))
                     .transpose()?,
                 receipt: handler.cluster.get_node()?.create_receipt().unwrap_or_default(),
-                root: None,
+                root,
             }))
         };
         match is_cheap {

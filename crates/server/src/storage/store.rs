@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::History;
+use anabranch_history::{Branch, History};
 use anabranch_protocol::{Failure, MAX_HASH_COUNT};
 use anabranch_store::{
     Chunk, ChunkFetcher, ChunkHash, ChunkStore, CopyOptions, DiskStore, FileSystem, IoResultExt,
@@ -20,6 +20,7 @@ use super::view::SharedView;
 use crate::config::Config;
 use crate::error::{Result, ServerError};
 use crate::peer::CopyScope;
+use crate::roots::{RootKey, RootRegistry};
 use crate::state::{DatabaseReference, State};
 
 /// One merge may hold this fraction of `request_memory_mib` in rows. Five merges can run at once, and
@@ -32,8 +33,11 @@ pub(crate) struct Storage {
     pub view: SharedView,
     /// Reads and writes trees through a store that repairs damaged chunks.
     pub history: History,
+    /// Like `history`, for trees that the node may lack. An absent chunk is an error.
+    pub unrepaired_history: History,
     pub repairer: Arc<Repairer>,
     pub leases: Leases,
+    pub roots: RootRegistry,
     /// The root of the newest checkpoint.
     pub checkpoint_root: Mutex<Option<ChunkHash>>,
 }
@@ -61,11 +65,15 @@ impl Storage {
             report_excess: None,
         };
         let (leases, checkpoint_root) = Default::default();
+        let history = History::new(bulk)
+            .with_evaluation_limits(limits)
+            .with_max_merge_size(config.limits.get_request_memory() / MERGE_MEMORY_DIVISOR);
+        let unrepaired_nodes = nodes.with_chunk_store(Arc::new(view.clone()));
         Ok(Self {
+            roots: RootRegistry::load(&view.get_store(), &unrepaired_nodes),
+            unrepaired_history: history.with_nodes(&unrepaired_nodes),
             view,
-            history: History::new(bulk)
-                .with_evaluation_limits(limits)
-                .with_max_merge_size(config.limits.get_request_memory() / MERGE_MEMORY_DIVISOR),
+            history,
             repairer,
             leases,
             checkpoint_root,
@@ -92,6 +100,16 @@ impl Storage {
 
     pub fn get_nodes(&self) -> &NodeStore {
         self.history.get_nodes()
+    }
+
+    /// Returns the root of a lazy clone with `key`, if the node retains it.
+    pub fn find_retained_root(&self, key: &RootKey) -> Result<Option<Branch>> {
+        let load = |object| self.unrepaired_history.get_nodes().get_object(&object);
+        Ok(self.roots.find_object(key).map(load).transpose()?)
+    }
+
+    pub fn save_root_list(&self) -> Result<()> {
+        self.roots.save(&self.get_disk(), self.get_nodes())
     }
 
     /// Reads a non-empty prefix of `hashes`. `repair` stores the chunk that its argument names.

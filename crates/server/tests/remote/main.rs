@@ -9,6 +9,7 @@ mod failover;
 mod faults;
 mod fuzzing;
 mod later_releases;
+mod lazy;
 mod memory;
 mod operations;
 mod sync;

@@ -5,6 +5,7 @@ mod cost;
 mod format;
 mod layered;
 mod model;
+mod paths;
 mod persistence;
 mod resume;
 mod support;

@@ -9,6 +9,7 @@ mod claim;
 mod consequence;
 mod conversion;
 mod remote;
+mod remote_timeline;
 mod replica;
 
 mod statement;
@@ -60,6 +61,8 @@ struct Simulation {
     engine: Engine,
     remotes: Vec<Remote>,
     replicas: Vec<Replica>,
+    /// What the remotes record as the sender of each push.
+    token_id: Option<u64>,
 }
 
 impl Simulation {
@@ -97,7 +100,7 @@ impl Simulation {
         let replicas = (0..REPLICA_COUNT)
             .map(|index| Replica::new(index % remote_count, &remotes[index % remote_count]))
             .collect();
-        Self { random, checker, engine, remotes, replicas }
+        Self { random, checker, engine, remotes, replicas, token_id: None }
     }
 
     fn commit_edits(&mut self, index: usize, kind: CommitKind) -> bool {
@@ -133,7 +136,7 @@ impl Simulation {
             let claim = commits.last().filter(|_| is_claim);
             let claim_guard =
                 claim.map(|it| self.checker.claims[&(it.nonce as usize)].guard.clone());
-            Push { commits, claim_guard, ..Push::default() }
+            Push { commits, claim_guard, token_id: self.token_id, ..Push::default() }
         };
         let mut pushes = indexes.iter().map(create_push).collect_vec();
         let published =

@@ -146,8 +146,8 @@ impl History {
     }
 
     /// Returns a history whose merges look the remote's entries up in `source`, instead of reading them.
-    pub fn with_remote_timeline(self, source: Arc<dyn crate::TimelineSource>) -> Self {
-        Self { remote_timeline: Some(Arc::new(crate::RemoteTimeline::new(source))), ..self }
+    pub fn with_remote_timeline(self, source: Option<Arc<dyn crate::TimelineSource>>) -> Self {
+        Self { remote_timeline: source.map(crate::RemoteTimeline::new).map(Arc::new), ..self }
     }
 
     /// Returns the store of all trees.

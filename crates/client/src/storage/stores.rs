@@ -141,6 +141,8 @@ impl Stores {
             let store = Arc::new(FetchingStore::new(lower, Arc::clone(source)));
             (lower, fetcher) = (store.clone(), Some(store as Arc<dyn PathFetcher>));
         }
+        let timeline_source = mirror_store.lazy_source.clone().map(|source| source as _);
+        let template = template.clone().with_remote_timeline(timeline_source);
         let create_history = |chunks: Arc<dyn ChunkStore>| {
             let nodes = template.get_nodes().with_chunk_store(chunks).with_fetcher(fetcher.clone());
             template.with_context(template.get_context().clone().with_nodes(&nodes))

@@ -9,6 +9,7 @@ mod roots;
 mod runs;
 mod source;
 mod store;
+mod timeline;
 
 pub use failures::{FailureLog, Operation};
 pub use source::{Connector, LazySource, ReplyFilter};

@@ -17,7 +17,6 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::time::{Instant, timeout_at};
 
-use super::pages::get_version_end;
 use crate::admission::Admission;
 use crate::authorization::authorize_token;
 use crate::error::{Result, ServerError};
@@ -177,7 +176,7 @@ impl FeedHandler {
             is_at_end: false,
         };
         let mut size = 0;
-        'entries: for index in first_index..=get_version_end(branch, version) {
+        'entries: for index in first_index..=branch.get_version_end(version) {
             let Some(entry) = self.load_entry(log, index, &schema, effort)? else {
                 match index == first_index {
                     true => return Ok(None),

@@ -18,6 +18,9 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) fn announce_clone(storage: &CloneStorage, connections: &ConnectionCache) {
     let announce = || -> Result<()> {
         let workspace = storage.load_workspace()?;
+        if workspace.state.mode.is_ephemeral {
+            return Ok(());
+        }
         let mut remote = connections.get_remote_branch(&workspace, None)?;
         // The remote records no request for a branch that was never pushed.
         let upstream = workspace.state.branch.upstream.clone();

@@ -42,6 +42,8 @@ pub struct Status<H = RootHash> {
     pub store_directory: Option<PathBuf>,
     /// Whether the clone fetches rows when it reads them.
     pub is_lazy: bool,
+    /// Whether the remote keeps no record of the clone.
+    pub is_ephemeral: bool,
 }
 
 /// Implements [`crate::Repository::get_status`].
@@ -82,5 +84,6 @@ pub(crate) fn build_status<H>(workspace: &Workspace, root_hash: H) -> Result<Sta
         migrating_to: state.migration.as_ref().map(|marker| marker.version),
         store_directory: state.store_directory.clone(),
         is_lazy: state.mode.is_lazy,
+        is_ephemeral: state.mode.is_ephemeral,
     })
 }

@@ -3,7 +3,7 @@
 //! One request is not worth a Raft entry. Each node collects its own in memory, and the leader
 //! gathers and replicates them periodically and before it reports them. A crash can therefore lose
 //! the last few seconds. A retirement would then overlook a new clone, so the reply to a clone's
-//! first request waits for its record.
+//! first request waits for its record. An ephemeral clone has none, and no other record expires.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -65,6 +65,9 @@ impl LastSeenTracker {
         has_lost_entry: bool,
         refusal: Option<ErrorCode>,
     ) {
+        if clone.is_ephemeral {
+            return;
+        }
         let time = get_wall_time().as_secs();
         let work_versions = clone.work_versions.iter().rev().take(MAX_WORK_VERSION_COUNT);
         let record = CloneRecord {
@@ -88,7 +91,11 @@ impl LastSeenTracker {
     }
 
     /// Waits until the replicated state knows `clone`, whose request has been recorded.
-    pub async fn wait_for_registration(&self, database: &str, clone: CloneId) {
+    pub async fn wait_for_registration(&self, database: &str, clone: &CloneIdentity) {
+        if clone.is_ephemeral {
+            return;
+        }
+        let clone = clone.id;
         let is_new = || {
             let (state, database) = (self.states.get_applied(), database.to_owned());
             run_blocking(&self.storage, move |storage| {

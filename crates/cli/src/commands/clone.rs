@@ -41,6 +41,9 @@ pub struct Arguments {
     /// Fetch rows when they are read, instead of downloading all of them
     #[arg(long, hide = true)]
     lazy: bool,
+    /// Leave no record on the remote, so that undelivered work does not block `retire-version`
+    #[arg(long)]
+    ephemeral: bool,
 }
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
@@ -54,6 +57,7 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         name: arguments.name.as_deref(),
         branch: arguments.branch.as_deref(),
         is_lazy: arguments.lazy,
+        is_ephemeral: arguments.ephemeral,
     };
     let options = context.create_options()?;
     let repository = Repository::clone_from(&arguments.url, &directory, request, options)?;

@@ -162,7 +162,7 @@ pub(crate) fn create_identity(workspace: &Workspace, remote: &str) -> Result<Clo
         work_versions: list_reported_versions(workspace, remote)?,
         delivered_entry: find_delivered_entry(workspace, remote),
         ancestry: state.ancestry.clone(),
-        is_ephemeral: false,
+        is_ephemeral: state.mode.is_ephemeral,
     })
 }
 

@@ -29,6 +29,8 @@ pub struct CloneRequest<'a> {
     /// Whether the clone fetches rows when it reads them, instead of downloading all. It cannot share a store.
     #[doc(hidden)]
     pub is_lazy: bool,
+    /// Whether the remote keeps no record of the clone, so that its work does not block a retirement.
+    pub is_ephemeral: bool,
 }
 
 /// Implements [`crate::Repository::clone_from`].
@@ -108,6 +110,7 @@ pub(crate) fn create_clone(
             state.remotes.insert(DEFAULT_REMOTE.to_owned(), config);
             (state.branch_name, state.branch) = (branch_name, branch);
             state.working_set = working_set;
+            state.mode.is_ephemeral = request.is_ephemeral;
         })?;
     if remote.get_name() != DEFAULT_BRANCH {
         // The store keeps the verdicts of this reply, without which the branch cannot migrate offline.

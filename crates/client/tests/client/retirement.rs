@@ -1,5 +1,6 @@
 //! Retiring a schema version while clones and branches still have work.
 
+mod ephemeral;
 mod late_commits;
 mod reports;
 

@@ -237,7 +237,7 @@ impl History {
             request,
             entry: &entry,
             output,
-            rewinds_amended_rows: !timeline.is_complete(),
+            rewinds_amended_rows: !timeline.is_complete() && self.remote_timeline.is_none(),
         };
         let merged = match merger.merge_entry(prepared)? {
             Ok(effects) => merger.propagate_staged()?.map(|run| (effects, run)),

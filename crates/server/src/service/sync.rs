@@ -88,7 +88,7 @@ impl SyncHandler {
                 .inspect_err(|error| self.record_mismatch(&state, &scope, clone.as_ref(), error))?;
             if let Some(clone) = &clone {
                 self.record_request(&state, &scope, clone, None);
-                self.last_seen.wait_for_registration(&scope.path.database, clone.id).await;
+                self.last_seen.wait_for_registration(&scope.path.database, clone).await;
             }
             return self.create_sync_reply(state, scope, None).await;
         }
@@ -117,7 +117,7 @@ impl SyncHandler {
         scope.earlier_log = earlier_log.filter(|_| matches!(status, PushStatus::Accepted(_)));
         let refusal = self.record_push_status(&status, start_time);
         self.record_request(&state, &scope, &clone, refusal);
-        self.last_seen.wait_for_registration(&scope.path.database, clone.id).await;
+        self.last_seen.wait_for_registration(&scope.path.database, &clone).await;
 
         // Any other status was reached in a round that is now applied, or on a current state.
         let state = match status {

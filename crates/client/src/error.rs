@@ -355,6 +355,13 @@ impl Error {
             (_, ErrorCode::Unavailable) => "repeat the command; no commit is ever applied twice",
             (_, ErrorCode::NotCached) => "repeat the command when the remote is reachable",
             (_, ErrorCode::RootExpired) => "run `anabranch sync`, then repeat the command",
+            (_, ErrorCode::Unauthorized) if self.to_string().contains(" to the author ") => {
+                "set ANABRANCH_AUTHOR, and make the commits again with `anabranch reset REVISION` \
+                 and `anabranch commit`"
+            }
+            (_, ErrorCode::Unauthorized) if self.to_string().contains(" is restricted") => {
+                "`anabranch token list` with an admin token shows what each token may do"
+            }
             (_, ErrorCode::Unauthorized) => {
                 "check the token and the certificate authority: ANABRANCH_TOKEN and \
                  ANABRANCH_CA_FILE override ~/.config/anabranch/credentials.toml"

@@ -240,6 +240,8 @@ impl Repository {
     /// Lists the rows that differ from `from` (by default `HEAD`) to `to` (by default the working
     /// set), in all synced tables or in `table`. The older of two schema versions is migrated
     /// first, so a migration by itself makes no difference.
+    ///
+    /// If `from` is `REVISION...`, it names the commits that `REVISION` shares with `to`.
     pub fn diff(
         &self,
         from: Option<&str>,

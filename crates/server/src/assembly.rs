@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use crate::admission::Admission;
 use crate::backlog::CheckpointBacklog;
 use crate::builds::Builds;
+use crate::chunk_access::ChunkProofs;
 use crate::cluster_handle::ClusterHandle;
 use crate::collector::GarbageCollector;
 use crate::config::Config;
@@ -233,6 +234,7 @@ impl Components {
             admission: admission.clone(),
         });
         Handlers {
+            chunk_proofs: Arc::new(ChunkProofs::new(self.storage.clone(), self.states.clone())),
             feed: Arc::new(feed),
             sync: Arc::new(SyncHandler {
                 cluster: self.cluster.clone(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_protocol::{Role, TokenHash};
+use anabranch_protocol::{Role, TokenHash, TokenRecord};
 
 use crate::clock::get_wall_time;
 use crate::error::Result;
@@ -10,7 +10,7 @@ use crate::state::{State, Tokens};
 
 /// Proof that a token could act in a role when its request arrived.
 pub(crate) struct Authorization {
-    pub token_id: u64,
+    pub token: Arc<TokenRecord>,
     hash: TokenHash,
     role: Role,
     /// The tokens that it was checked against.
@@ -19,8 +19,8 @@ pub(crate) struct Authorization {
 
 /// Fails unless `state` lets the token with `hash` act in `role` now.
 pub(crate) fn authorize_token(state: &State, hash: TokenHash, role: Role) -> Result<Authorization> {
-    let token_id = state.tokens.authorize(&hash, role, get_wall_time().as_secs())?;
-    Ok(Authorization { token_id, hash, role, tokens: Arc::clone(&state.tokens) })
+    let token = Arc::clone(state.tokens.authorize(&hash, role, get_wall_time().as_secs())?);
+    Ok(Authorization { token, hash, role, tokens: Arc::clone(&state.tokens) })
 }
 
 impl Authorization {
@@ -36,8 +36,6 @@ impl Authorization {
 
 #[cfg(test)]
 mod tests {
-    use anabranch_protocol::TokenRecord;
-
     use super::*;
 
     #[test]

@@ -142,7 +142,7 @@ impl LastSeenTracker {
     }
 
     /// Adds the updates of all nodes that answer to the replicated state. Only the leader can.
-    async fn replicate_updates(&self) -> Result<()> {
+    pub async fn replicate_updates(&self) -> Result<()> {
         self.cluster.get_leadership()?;
         let _lock = self.transfer_lock.lock().await;
         let replies = self.cluster.ask_members::<Vec<_>>(&PeerRequest::TakeLastSeen).await?;

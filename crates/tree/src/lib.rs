@@ -36,7 +36,7 @@ pub use diff::{Diff, Difference};
 pub use error::{Result, TreeError};
 pub use fetch::PathFetcher;
 pub use layered::{Change, DeltaScope, LayeredCursor, LayeredDiff, LayeredTree};
-pub use node::{MAX_KEY_LENGTH, MAX_VALUE_LENGTH, count_leaf_entries};
+pub use node::{ChunkKind, MAX_KEY_LENGTH, MAX_VALUE_LENGTH, classify_chunk, count_leaf_entries};
 pub use node_store::{NodeStore, VisitTrees, persist_trees};
 pub use paths::{PathCollector, PathQuery, PathTarget};
 pub use tree::{KeyRange, Tree};

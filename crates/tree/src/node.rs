@@ -85,6 +85,26 @@ pub fn count_leaf_entries(chunk: &Chunk) -> u64 {
     node.filter(Node::is_leaf).map_or(0, |leaf| leaf.entry_count)
 }
 
+/// What a chunk is in a tree, as far as its header tells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChunkKind {
+    /// A long value.
+    Value,
+    /// A node whose references are all leaves.
+    ParentOfLeaves,
+    /// Any other node, or no part of a tree.
+    Other,
+}
+
+/// Returns the kind of `chunk`.
+pub fn classify_chunk(chunk: &Chunk) -> ChunkKind {
+    match Node::decode(chunk.clone(), Children::new()).map(|node| node.level()) {
+        Ok(VALUE_LEVEL) => ChunkKind::Value,
+        Ok(1) => ChunkKind::ParentOfLeaves,
+        _ => ChunkKind::Other,
+    }
+}
+
 impl Node {
     /// Decodes `chunk`. `children` is empty or has one element per reference.
     pub fn decode(chunk: Chunk, children: Children) -> Result<Self> {

@@ -17,12 +17,13 @@ const EXAMPLES: &str = "\
 Examples:
   anabranch diff                    # the uncommitted changes
   anabranch diff HEAD~3 HEAD --table issues
-  anabranch diff origin/main..main --stat";
+  anabranch diff origin/main..main --stat
+  anabranch diff main...origin/triage-7    # only that branch's changes";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// The old state, or FROM..TO [default: HEAD]
+    /// The old state, FROM..TO, or FROM...TO for the changes of TO since it left FROM [default: HEAD]
     from: Option<String>,
     /// The new state [default: the working set]
     to: Option<String>,
@@ -44,7 +45,12 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let repository = context.open_repository()?;
     let (from, to) = (arguments.from.as_deref(), arguments.to.as_deref());
     let get_range_end = |revision| Some(if str::is_empty(revision) { "HEAD" } else { revision });
+    let merge_base;
     let (from, to) = match from.and_then(|range| range.split_once("..")) {
+        Some((from, end)) if let (Some(end), None) = (end.strip_prefix('.'), to) => {
+            merge_base = format!("{}...", get_range_end(from).unwrap_or_default());
+            (Some(&*merge_base), get_range_end(end))
+        }
         Some((from, end)) if to.is_none() => (get_range_end(from), get_range_end(end)),
         _ => (from, to),
     };

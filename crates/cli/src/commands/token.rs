@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_protocol::{Role, TokenRecord};
+use anabranch_protocol::{Role, TokenRecord, TokenRestrictions};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use itertools::Itertools;
 use serde_json::json;
@@ -15,6 +15,7 @@ use crate::quantity::{format_unix_seconds, parse_duration};
 const EXAMPLES: &str = "\
 Examples:
   anabranch token create --role write --name agents --expires 90d
+  anabranch token create --role write --database tracker --branch 'agent-7/*' --author agent-7
   anabranch token list --url anabranch://db1:7400
   anabranch token revoke 7";
 
@@ -40,6 +41,15 @@ enum Action {
         /// A label for `token list`
         #[arg(long)]
         name: Option<String>,
+        /// Allow only this database, for reads and writes
+        #[arg(long, value_name = "NAME")]
+        database: Option<String>,
+        /// Allow writes only to the branches that match. `*` stands for any text. It can be repeated
+        #[arg(long = "branch", value_name = "PATTERN")]
+        branches: Vec<String>,
+        /// Allow only new commits by this author
+        #[arg(long, value_name = "NAME")]
+        author: Option<String>,
     },
     /// List all tokens, without their secrets
     List,
@@ -54,8 +64,11 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let client = arguments.remote.connect(context)?;
     let output = &mut context.output;
     match arguments.action {
-        Action::Create { role, expires, name } => {
-            let (token, record) = client.create_token(role, &name.unwrap_or_default(), expires)?;
+        Action::Create { role, expires, name, database, branches, author } => {
+            let (name, restrictions) =
+                (name.unwrap_or_default(), TokenRestrictions { database, branches, author });
+            let (token, record) =
+                client.create_restricted_token(role, &name, expires, restrictions)?;
             let mut object = convert_record(&record);
             object["token"] = token.as_str().into();
             output.print_json(object)?;
@@ -73,9 +86,17 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
                     None => "never".into(),
                 };
                 let creation = token.creation_time.map(format_unix_seconds).unwrap_or_default();
-                [token.id.to_string(), token.role.to_string(), token.name, creation, expiry]
+                let restrictions = format_restrictions(&token.restrictions);
+                [
+                    token.id.to_string(),
+                    token.role.to_string(),
+                    token.name,
+                    creation,
+                    expiry,
+                    restrictions,
+                ]
             });
-            output.print_table(["id", "role", "name", "created", "expires"], rows)
+            output.print_table(["id", "role", "name", "created", "expires", "restrictions"], rows)
         }
         Action::Revoke { id } => {
             client.revoke_token(id)?;
@@ -83,6 +104,13 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
             output.print_line(format_args!("Revoked token {id}"))
         }
     }
+}
+
+fn format_restrictions(restrictions: &TokenRestrictions) -> String {
+    let database = restrictions.database.iter().map(|name| format!("database {name}"));
+    let branches = restrictions.branches.iter().map(|pattern| format!("branch {pattern}"));
+    let author = restrictions.author.iter().map(|name| format!("author {name}"));
+    database.chain(branches).chain(author).join(", ")
 }
 
 fn convert_record(record: &TokenRecord) -> serde_json::Value {
@@ -93,5 +121,8 @@ fn convert_record(record: &TokenRecord) -> serde_json::Value {
         "created_at": record.creation_time.map(format_unix_seconds),
         "expires_at": record.expiry_time.map(format_unix_seconds),
         "revoked": record.is_revoked,
+        "database": record.restrictions.database,
+        "branches": record.restrictions.branches,
+        "author": record.restrictions.author,
     })
 }

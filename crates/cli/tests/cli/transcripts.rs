@@ -12,4 +12,4 @@ macro_rules! define_transcript_tests {
 }
 
 define_transcript_tests!(Sandbox::new() => usage, sql, revisions, files, migrations);
-define_transcript_tests!(Sandbox::with_cluster(1) => sync, sql_sync, claims, upgrade, administration);
+define_transcript_tests!(Sandbox::with_cluster(1) => sync, sql_sync, claims, restrictions, upgrade, administration);

@@ -436,7 +436,11 @@ impl<'a> RevisionReader<'a> {
         Ok(SeparationOptions::for_clone(BranchState { tips, ..state.clone() }.list_parents()))
     }
 
-    fn build_selection(&self, source: &Checkout, mut selection: Selection) -> Result<Checkout> {
+    pub(super) fn build_selection(
+        &self,
+        source: &Checkout,
+        mut selection: Selection,
+    ) -> Result<Checkout> {
         let (history, mut state) = (self.workspace.get_history(), source.state.clone());
         if selection.entry.index < state.published.index {
             state.published = selection.entry;

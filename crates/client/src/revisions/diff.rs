@@ -12,6 +12,7 @@ use anabranch_tree::{Difference, NodeStore};
 use super::amendments::AmendedRows;
 use super::checkout::{Checkout, FoundCommit};
 use super::entries::EntryReader;
+use super::merge_base::check_out_merge_base;
 use super::{CommitInfo, ReadView};
 use crate::commit::commit_workspace;
 use crate::commit_factory::CommitFactory;
@@ -106,12 +107,18 @@ pub(crate) fn read_diff(
     let workspace = &view.workspace;
     let guards = workspace.stores.begin_write()?;
     let history = workspace.get_history();
-    let mut before = view.get_revision_reader().check_out(from.unwrap_or("HEAD"))?;
+    let from = from.unwrap_or("HEAD");
+    let (from, is_merge_base) = from.strip_suffix("...").map_or((from, false), |name| (name, true));
+    let mut before = view.get_revision_reader().check_out(from)?;
     let mut after = view.get_revision_reader().check_out(to.unwrap_or("HEAD"))?;
+    if is_merge_base {
+        before = check_out_merge_base(view, &before, &after)?;
+    }
     require_reproducible(view, &before, &after)?;
     let is_working_set = to.is_none() && after.branch.get_version() >= before.branch.get_version();
     // Only an upgrade writes chunks. A reader that pauses must not delay garbage collection without need.
-    let guards = (before.branch.get_version() != after.branch.get_version()).then_some(guards);
+    let is_upgraded = before.branch.get_version() != after.branch.get_version();
+    let guards = (is_upgraded || is_merge_base).then_some(guards);
     if before.branch.get_version() <= after.branch.get_version() {
         before = view.get_revision_reader().upgrade_checkout(before, &after.branch)?;
     } else {

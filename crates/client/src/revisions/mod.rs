@@ -10,6 +10,7 @@ mod checkout;
 mod diff;
 mod entries;
 mod log;
+mod merge_base;
 mod read_view;
 mod recovery;
 mod related_databases;

@@ -9,7 +9,7 @@ use anabranch_table::SchemaVersion;
 use super::{RemoteClient, Result, Target};
 use crate::{
     BackupLease, BranchId, Change, CloneRecord, ClusterStatus, DatabaseId, DatabaseStatus, Fence,
-    NodeStatus, Request, Role, TokenRecord, compute_token_hash, generate_token,
+    NodeStatus, Request, Role, TokenRecord, TokenRestrictions, compute_token_hash, generate_token,
 };
 
 impl RemoteClient {
@@ -56,6 +56,11 @@ impl RemoteClient {
     /// Returns the clones that have contacted the URL's database, ordered by name.
     pub fn list_clones(&self) -> Result<Vec<CloneRecord>> {
         self.call_leader(&Request::ListClones { database: self.get_database()? })
+    }
+
+    /// Removes the records of the clones that have not contacted the URL's database for `inactive_for`.
+    pub fn forget_clones(&self, inactive_for: Duration) -> Result<()> {
+        self.make_change(Change::ForgetClones { database: self.get_database()?, inactive_for })
     }
 
     /// Makes the URL's database refuse pushes, upgrades and retirements as `unavailable`, or accept them again.
@@ -118,12 +123,24 @@ impl RemoteClient {
         name: &str,
         lifetime: Option<Duration>,
     ) -> Result<(String, TokenRecord)> {
+        self.create_restricted_token(role, name, lifetime, TokenRestrictions::default())
+    }
+
+    /// Like [`Self::create_token`], with `restrictions`.
+    pub fn create_restricted_token(
+        &self,
+        role: Role,
+        name: &str,
+        lifetime: Option<Duration>,
+        restrictions: TokenRestrictions,
+    ) -> Result<(String, TokenRecord)> {
         let token = generate_token();
         let record = self.make_change(Change::CreateToken {
             hash: compute_token_hash(&token),
             role,
             name: name.to_owned(),
             lifetime_seconds: lifetime.map(|lifetime| lifetime.as_secs()),
+            restrictions,
         })?;
         Ok((token, record))
     }

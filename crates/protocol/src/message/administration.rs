@@ -63,6 +63,8 @@ pub struct TokenRecord {
     pub expiry_time: Option<u64>,
     /// Whether an admin revoked it.
     pub is_revoked: bool,
+    /// What it may not do although its role allows it.
+    pub restrictions: super::TokenRestrictions,
 }
 
 /// How far an upgrade has come.

@@ -67,9 +67,17 @@ pub enum Change {
     /// Removes the node at `address`.
     RemoveNode { address: String },
     /// Registers the token with `hash`. Replies with its [`super::TokenRecord`].
-    CreateToken { hash: TokenHash, role: Role, name: String, lifetime_seconds: Option<u64> },
+    CreateToken {
+        hash: TokenHash,
+        role: Role,
+        name: String,
+        lifetime_seconds: Option<u64>,
+        restrictions: super::TokenRestrictions,
+    },
     /// Revokes the token with `id` and closes its connections.
     RevokeToken { id: u64 },
+    /// Removes the records of the clones that have not contacted `database` for `inactive_for`.
+    ForgetClones { database: String, inactive_for: std::time::Duration },
 }
 
 impl Change {

@@ -9,6 +9,7 @@ mod change;
 mod entries;
 mod feed;
 mod lazy;
+mod scope;
 mod sync;
 
 use anabranch_base::{ErrorCode, Record};
@@ -24,6 +25,7 @@ pub use self::change::{Change, ExpectedHistory, Fence};
 pub use self::entries::EntryBlock;
 pub use self::feed::*;
 pub use self::lazy::*;
+pub use self::scope::{Scope, TokenRestrictions};
 pub use self::sync::*;
 
 /// The largest request that a node reads, in bytes.

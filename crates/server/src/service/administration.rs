@@ -1,18 +1,24 @@
 //! The requests that manage tokens and nodes.
 
+use std::time::Duration;
+
 use anabranch_base::ErrorCode;
 use anabranch_consensus::MemberRole;
-use anabranch_protocol::{NodeStatus, Role, TokenHash, TokenRecord, parse_host};
+use anabranch_protocol::{
+    NodeStatus, Role, TokenHash, TokenRecord, TokenRestrictions, parse_host, validate_database_name,
+};
 
 use super::fence::FencedChange;
 use crate::clock::get_wall_time;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError, check_limit};
+use crate::last_seen::LastSeenTracker;
 use crate::peer::{PeerRequest, ask_peer};
 use crate::pipeline::Round;
 use crate::state::Command;
 
 const MAX_TOKEN_NAME_LENGTH: usize = 255;
+const MAX_PATTERN_COUNT: usize = 16;
 
 pub(super) async fn create_token(
     attempt: &FencedChange,
@@ -20,8 +26,10 @@ pub(super) async fn create_token(
     role: Role,
     name: String,
     lifetime_seconds: Option<u64>,
+    restrictions: TokenRestrictions,
 ) -> Result<TokenRecord> {
     check_limit("bytes of a token name", name.len(), MAX_TOKEN_NAME_LENGTH)?;
+    validate_restrictions(role, &restrictions)?;
     let change = move |round: &mut Round| {
         if let Some(existing) = round.state.tokens.find_record(&hash) {
             return Ok(existing.clone());
@@ -34,8 +42,44 @@ pub(super) async fn create_token(
             creation_time: Some(time),
             expiry_time: lifetime_seconds.map(|seconds| time.saturating_add(seconds)),
             is_revoked: false,
+            restrictions,
         };
         round.execute_command(Command::PutToken { hash, record: record.clone() }).map(|()| record)
+    };
+    attempt.submit_change(change).await
+}
+
+fn validate_restrictions(role: Role, restrictions: &TokenRestrictions) -> Result<()> {
+    let TokenRestrictions { database, branches, author } = restrictions;
+    database.as_deref().map(validate_database_name).transpose()?;
+    check_limit("branch patterns", branches.len(), MAX_PATTERN_COUNT)?;
+    for text in branches.iter().chain(author) {
+        check_limit("bytes of a branch pattern or an author", text.len(), MAX_TOKEN_NAME_LENGTH)?;
+        let message = match role {
+            _ if text.is_empty() => "a branch pattern or an author cannot be empty",
+            Role::Read => {
+                "branches and an author restrict only writes, which a read token cannot make"
+            }
+            _ => continue,
+        };
+        return Err(ServerError::refuse(ErrorCode::Usage, message));
+    }
+    Ok(())
+}
+
+pub(super) async fn forget_clones(
+    last_seen: &LastSeenTracker,
+    attempt: &FencedChange,
+    database: String,
+    inactive_for: Duration,
+) -> Result<()> {
+    // A contact's time is rounded down to a second, so only the earlier seconds are long enough ago.
+    let time = get_wall_time().saturating_sub(inactive_for).as_secs();
+    let time = time + u64::from(inactive_for.is_zero());
+    last_seen.replicate_updates().await?;
+    let change = move |round: &mut Round| {
+        round.state.get_database(&database)?;
+        round.execute_command(Command::ForgetClones { database, time })
     };
     attempt.submit_change(change).await
 }
@@ -48,7 +92,7 @@ pub(super) async fn revoke_token(attempt: &FencedChange, id: u64) -> Result<()> 
         };
         if !round.state.tokens.has_other_permanent_admin(id) {
             let message = format!(
-                "token {id} is the only admin token that never expires; create another first"
+                "token {id} is the only unrestricted admin token that never expires; create another first"
             );
             return Err(ServerError::refuse(ErrorCode::Usage, message));
         }

@@ -6,7 +6,7 @@ use anabranch_consensus::MemberRole;
 use anabranch_protocol::{Change, Fence};
 use bytes::Bytes;
 
-use super::administration::{change_member, create_token, revoke_token};
+use super::administration::{change_member, create_token, forget_clones, revoke_token};
 use super::fence::FencedChange;
 use super::{ClientService, Handlers};
 use crate::admission::Reservation;
@@ -57,9 +57,9 @@ impl ClientService {
             C::CreateDatabase { database, id } => {
                 return encode_result(branches.create_database(attempt, database, id).await);
             }
-            C::CreateToken { hash, role, name, lifetime_seconds } => {
+            C::CreateToken { hash, role, name, lifetime_seconds, restrictions } => {
                 return encode_result(
-                    create_token(attempt, hash, role, name, lifetime_seconds).await,
+                    create_token(attempt, hash, role, name, lifetime_seconds, restrictions).await,
                 );
             }
             C::StartUpgrade { path, history, migration, chain_hash, should_switch } => {
@@ -96,6 +96,9 @@ impl ClientService {
             }
             C::RemoveNode { address } => {
                 change_member(&self.cluster, attempt, &address, None).await
+            }
+            C::ForgetClones { database, inactive_for } => {
+                forget_clones(&self.handlers.last_seen, attempt, database, inactive_for).await
             }
             C::RevokeToken { id } => revoke_token(attempt, id).await,
         })

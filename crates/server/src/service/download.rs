@@ -93,7 +93,8 @@ impl DownloadHandler {
         let state = self.states.get_successor(earlier)?;
         let root =
             state.get_database(database)?.persist(self.storage.get_nodes(), &mut Vec::new())?;
-        let lease = self.storage.leases.grant(LeasePurpose::Backup, vec![root]);
+        let purpose = LeasePurpose::Backup(state.get_database(database)?.id);
+        let lease = self.storage.leases.grant(purpose, vec![root]);
         Ok(BackupLease {
             root,
             status: self.reporter.get_database_status(&state, database)?,

@@ -3,7 +3,9 @@
 //! Every request is authorized against the state after a read barrier, with three exceptions that
 //! use the applied state: the node's own status, which must work without a quorum, a relayed request,
 //! which the leader authorizes again, and a push, whose round checks for a later revocation.
+//! The restrictions of a token are checked before all of that, in `access`.
 
+mod access;
 mod administration;
 mod branches;
 mod changes;
@@ -22,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
-use anabranch_protocol::{Failure, Request, Role, TokenHash, compute_token_hash};
+use anabranch_protocol::{Failure, Request, Role, TokenHash, TokenRecord, compute_token_hash};
 use anabranch_transport::{Refusal, Service};
 use bytes::Bytes;
 use serde::Serialize;
@@ -41,6 +43,7 @@ pub(crate) use self::upgrade::UpgradeHandler;
 pub(crate) use self::upload::UploadHandler;
 use crate::admission::{Admission, Reservation};
 use crate::authorization::authorize_token;
+use crate::chunk_access::ChunkProofs;
 use crate::clock::get_wall_time;
 use crate::cluster_handle::ClusterHandle;
 use crate::disk_monitor::DiskMonitor;
@@ -50,6 +53,7 @@ use crate::metrics::Metrics;
 use crate::pipeline::Pipeline;
 use crate::relay::relay_request;
 use crate::response::{encode_failure, encode_reply, encode_result};
+use crate::restrictions::filter_node_status;
 use crate::state::State;
 use crate::state_store::StateStore;
 use crate::status::StatusReporter;
@@ -78,6 +82,7 @@ pub(crate) struct ClientService {
 #[derive(Clone)]
 pub(crate) struct Handlers {
     pub sync: Arc<SyncHandler>,
+    pub chunk_proofs: Arc<ChunkProofs>,
     pub feed: Arc<FeedHandler>,
     pub pages: Arc<PageReader>,
     pub lazy: Arc<LazyHandler>,
@@ -155,18 +160,17 @@ impl ClientService {
             self.check_token(token, Role::Write).await?;
         }
         let (request, reservation) = self.admission.admit_request(encoded).await?;
+        let record = self.check_restrictions(token, &request).await?;
         let role = request.get_required_role();
         match request {
             Request::Sync(path, request) => {
                 self.handlers.sync.handle_sync(token, path, *request, reservation).await
             }
-            Request::Relay(request) => {
-                self.check_token(token, role).await?;
-                relay_request(&self.cluster, token, request).await
-            }
+            Request::Relay(request) => relay_request(&self.cluster, token, request).await,
             Request::GetNodeStatus => {
-                self.check_token(token, role).await?;
-                Ok(encode_reply(&self.handlers.reporter.get_node_status()))
+                let mut status = self.handlers.reporter.get_node_status();
+                filter_node_status(&record, &mut status);
+                Ok(encode_reply(&status))
             }
             request => {
                 let state = self.states.read_current().await?;
@@ -175,18 +179,18 @@ impl ClientService {
                 } else {
                     role
                 };
-                let token_id = authorize_token(&state, token, role)?.token_id;
+                let token_id = authorize_token(&state, token, role)?.token.id;
                 if role == Role::Admin && self.cluster.get_leadership().is_ok() {
                     tracing::info!(token_id, request = request.get_name(), "admin request");
                 }
-                self.dispatch_authorized(token, state, request, reservation).await
+                self.dispatch_authorized((token, &record), state, request, reservation).await
             }
         }
     }
 
     async fn dispatch_authorized(
         &self,
-        token: TokenHash,
+        (token, record): (TokenHash, &TokenRecord),
         state: Arc<State>,
         request: Request,
         reservation: Reservation,
@@ -194,6 +198,7 @@ impl ClientService {
         use Request as R;
         let Handlers { lazy, pages, downloads, uploads, upgrades, last_seen, reporter, .. } =
             &self.handlers;
+        let access = self.handlers.chunk_proofs.get_access(record);
         match request {
             R::Sync(..) | R::Relay(_) | R::GetNodeStatus => {
                 unreachable!("dispatch_request handles these")
@@ -212,15 +217,15 @@ impl ClientService {
                 reply_blocking(downloads, move |it| it.lease_backup(&state, &database)).await
             }
             R::GetChunks { hashes, lease } => {
-                let request = ChunkRequest::new(pages, hashes, lease)?;
+                let request = ChunkRequest::new(pages, access, hashes, lease).await?;
                 pages.reply_with_page(request).await
             }
             R::FindMissingChunks { hashes } => {
-                reply_blocking(uploads, move |it| it.find_missing_chunks(hashes)).await
+                reply_blocking(uploads, move |it| it.find_missing_chunks(&access, hashes)).await
             }
             R::PutChunks { chunks } => {
                 reply_blocking(uploads, move |it| {
-                    it.put_chunks(&chunks).map(|()| drop(reservation))
+                    it.put_chunks(&access, &chunks).map(|()| drop(reservation))
                 })
                 .await
             }
@@ -239,7 +244,12 @@ impl ClientService {
             R::ListClones { database } => {
                 encode_result(last_seen.list_clones(state, database).await)
             }
-            R::GetClusterStatus => encode_result(reporter.get_cluster_status(state).await),
+            R::GetClusterStatus => {
+                let mut status = reporter.get_cluster_status(state).await?;
+                status.databases.retain(|it| record.restrictions.allows_database(&it.name));
+                status.nodes.iter_mut().for_each(|node| filter_node_status(record, node));
+                Ok(encode_reply(&status))
+            }
             R::ListTokens => Ok(encode_reply(&state.tokens.list_records())),
             R::GetFence { deleted_branch } => {
                 self.cluster.get_leadership()?;
@@ -254,7 +264,8 @@ impl ClientService {
                 Ok(encode_reply(&lazy.get_root(&state, &path, request).await?.0))
             }
             R::GetPaths { database, roots, queries } => {
-                let request = PathRequest { database, roots, queries, is_restricted: false };
+                let is_restricted = access.is_restricted();
+                let request = PathRequest { database, roots, queries, is_restricted };
                 lazy.get_paths(state, request).await
             }
             R::ScanTimeline { path, entry, queries } => {

@@ -18,6 +18,7 @@ use serde::Serialize;
 
 use super::entry_cache::EntryCache;
 use crate::admission::Admission;
+use crate::chunk_access::ChunkAccess;
 use crate::error::{Result, ServerError, check_limit};
 use crate::response::{encode_reply, encode_result};
 use crate::state::{BranchLog, State};
@@ -162,17 +163,36 @@ pub(super) struct ChunkRequest {
     hashes: Vec<ChunkHash>,
     /// False if the request names a lease that this node does not have.
     has_lease: bool,
+    access: ChunkAccess,
 }
 
 impl ChunkRequest {
-    /// Renews `lease`.
-    pub fn new(
+    /// Renews `lease`, and keeps the prefix of `hashes` that `access` allows.
+    pub async fn new(
         reader: &PageReader,
+        access: ChunkAccess,
         hashes: Vec<ChunkHash>,
         lease: Option<LeaseId>,
     ) -> Result<Self> {
         check_limit("hashes", hashes.len(), MAX_HASH_COUNT)?;
-        Ok(Self { hashes, has_lease: lease.is_none_or(|lease| reader.storage.leases.renew(lease)) })
+        let has_lease = lease.is_none_or(|lease| reader.storage.leases.renew(lease));
+        let request = Self { hashes, has_lease, access };
+        match request.access.is_restricted() {
+            true => tokio::task::spawn_blocking(|| request.restrict()).await?,
+            false => Ok(request),
+        }
+    }
+
+    fn restrict(mut self) -> Result<Self> {
+        match (self.access.count_readable(&self.hashes)?, self.hashes.first()) {
+            (0, Some(_)) if !self.has_lease => return Err(create_lost_lease_error()),
+            (0, Some(hash)) => {
+                let message = format!("the token's database has no chunk {hash}");
+                return Err(ServerError::refuse(ErrorCode::Missing, message));
+            }
+            (count, _) => self.hashes.truncate(count),
+        }
+        Ok(self)
     }
 }
 
@@ -188,6 +208,7 @@ impl PageRequest for ChunkRequest {
             byte_count += chunk.bytes().len();
             chunks.push(chunk);
         }
+        self.access.record_download(&chunks);
         Ok((!chunks.is_empty()).then(|| PackedChunks::pack(&chunks)))
     }
 
@@ -195,8 +216,7 @@ impl PageRequest for ChunkRequest {
         let storage = &reader.storage;
         storage.read_chunks_with_repair(&self.hashes, |error| {
             if matches!(error, StoreError::Missing(_)) && !self.has_lease {
-                let message = "the node that served the download has failed or restarted";
-                return Err(ServerError::refuse(ErrorCode::Unavailable, message));
+                return Err(create_lost_lease_error());
             }
             // The client chose the hash, so its absence on all nodes does not show damage.
             match storage.repairer.repair_chunk(&storage.get_disk(), error) {
@@ -207,6 +227,11 @@ impl PageRequest for ChunkRequest {
             }
         })
     }
+}
+
+fn create_lost_lease_error() -> ServerError {
+    let message = "the node that served the download has failed or restarted";
+    ServerError::refuse(ErrorCode::Unavailable, message)
 }
 
 /// Returns the first published migrations above version `after`. Only the last page has the staged one.

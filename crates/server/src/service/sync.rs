@@ -104,7 +104,7 @@ impl SyncHandler {
         let clone = clone.ok_or_else(|| {
             ServerError::refuse(ErrorCode::InvalidInput, "a push must identify its clone")
         })?;
-        let token_id = Some(authorization.token_id);
+        let token_id = Some(authorization.token.id);
         let push = Push { commits, claim_guard, token_id, prepared: None };
         let log = state.get_log(&scope.path)?;
         let late_ids = HashSet::from_iter(push.list_late_commits(&log.branch).map(Commit::id));

@@ -1,5 +1,6 @@
 //! Uploads of whole trees: bulk commits and restores.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
@@ -8,6 +9,7 @@ use anabranch_store::{ChunkHash, ChunkStore, PackedChunks};
 
 use super::fence::FencedChange;
 use crate::admission::Admission;
+use crate::chunk_access::ChunkAccess;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError, check_limit};
 use crate::peer::CopyScope;
@@ -23,21 +25,29 @@ pub(crate) struct UploadHandler {
 }
 
 impl UploadHandler {
-    pub(super) fn find_missing_chunks(&self, hashes: Vec<ChunkHash>) -> Result<Vec<ChunkHash>> {
+    pub(super) fn find_missing_chunks(
+        &self,
+        access: &ChunkAccess,
+        hashes: Vec<ChunkHash>,
+    ) -> Result<Vec<ChunkHash>> {
         check_limit("hashes", hashes.len(), MAX_HASH_COUNT)?;
         self.cluster.get_leadership()?;
         self.storage.leases.record_upload();
         let (disk, mut missing) = (self.storage.get_disk(), Vec::new());
+        let unproven = HashSet::<_>::from_iter(access.list_unproven(&hashes)?);
         for hash in hashes {
             // Most chunks are absent, and only `find_chunk` has a cheap miss.
-            if disk.find_chunk(&hash).is_none() || !disk.contains_chunk(&hash)? {
+            if unproven.contains(&hash)
+                || disk.find_chunk(&hash).is_none()
+                || !disk.contains_chunk(&hash)?
+            {
                 missing.push(hash);
             }
         }
         Ok(missing)
     }
 
-    pub(super) fn put_chunks(&self, chunks: &PackedChunks) -> Result<()> {
+    pub(super) fn put_chunks(&self, access: &ChunkAccess, chunks: &PackedChunks) -> Result<()> {
         self.cluster.get_leadership()?;
         if self.storage.require_free_space().is_err() {
             let message = "the leader's disk has no space for an upload";
@@ -47,7 +57,9 @@ impl UploadHandler {
         let chunks =
             chunks.map_err(|e| ServerError::refuse(ErrorCode::InvalidInput, e.to_string()))?;
         self.storage.leases.record_upload();
-        Ok(self.storage.get_disk().put_chunks(&chunks)?)
+        self.storage.get_disk().put_chunks(&chunks)?;
+        access.record_upload(&chunks);
+        Ok(())
     }
 
     pub(super) async fn restore_database(

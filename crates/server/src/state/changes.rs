@@ -57,6 +57,7 @@ impl Subject {
             Change::CreateDatabase { database, .. }
             | Change::DeleteDatabase { database, .. }
             | Change::SetFrozen { database, .. }
+            | Change::ForgetClones { database, .. }
             | Change::RestoreDatabase { database, .. } => {
                 Self::Database { name: hash(database), branch: None }
             }

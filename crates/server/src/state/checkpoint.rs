@@ -10,6 +10,7 @@ use anabranch_store::ChunkHash;
 use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
 
+use super::tokens::LegacyTokens;
 use super::{BranchLogId, ChangeLog, DatabaseReference, State, Tokens, Upgrades};
 use crate::error::Result;
 
@@ -38,19 +39,25 @@ struct StoredState {
 
 impl Record for StoredState {
     const NAME: &'static str = "checkpoint";
-    const FORMAT_VERSION: u8 = 3;
+    const FORMAT_VERSION: u8 = 4;
 
     fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        if version == 3 {
+            let (tokens, upgrades, databases, changes, recovery_count) = decode(Self::NAME, body)?;
+            let tokens = LegacyTokens::into(tokens);
+            return Ok(Self { tokens, upgrades, databases, changes, recovery_count });
+        }
         let (changes, recovery_count) = Default::default();
         if version == 2 {
             let (tokens, upgrades, databases) = decode(Self::NAME, body)?;
+            let tokens = LegacyTokens::into(tokens);
             return Ok(Self { tokens, upgrades, databases, changes, recovery_count });
         }
         let (tokens, upgrades, roots): (_, _, BTreeMap<_, _>) = decode(Self::NAME, body)?;
         // Only the object of a database has its ID in version 1.
         let convert = |(name, root)| (name, DatabaseReference::new(DatabaseId::default(), root));
         Ok(Self {
-            tokens,
+            tokens: LegacyTokens::into(tokens),
             upgrades,
             databases: roots.into_iter().map(convert).collect(),
             changes,

@@ -100,6 +100,16 @@ impl CloneRegistry {
         Ok(())
     }
 
+    /// Removes the records whose last contact was before `time`. The push epochs stay, because they
+    /// still fence the delayed pushes of those clones.
+    pub fn forget_inactive(&mut self, nodes: &NodeStore, time: u64) -> Result<()> {
+        let records = self.list_records(nodes)?.into_iter().filter(|it| it.contact_time < time);
+        let mut edits = Vec::from_iter(records.map(|record| create_edit(&record.id, None::<&()>)));
+        edits.sort_by(|left, right| left.key.cmp(&right.key));
+        self.records = self.records.apply(nodes, &edits)?;
+        Ok(())
+    }
+
     /// Returns all records, ordered by name.
     pub fn list_records(&self, nodes: &NodeStore) -> Result<Vec<CloneRecord>> {
         let all = Bound::Unbounded;

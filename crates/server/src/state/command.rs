@@ -18,6 +18,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::clones::{LastSeenUpdate, LegacyCloneRecord};
+use super::tokens::{LegacyTokenRecord, convert_legacy_record};
 use super::{BranchLog, ChangeRecord, CloneRegistry, Database, PendingUpgrade, State, UpgradeId};
 use crate::error::{Result, ServerError};
 
@@ -85,9 +86,10 @@ pub(crate) enum Command {
         clone: CloneId,
         epoch: u64,
     },
-    PutToken {
+    /// Only releases up to 0.2.0 proposed this.
+    PutLegacyToken {
         hash: TokenHash,
-        record: TokenRecord,
+        record: LegacyTokenRecord,
     },
     UpdateLastSeen {
         database: String,
@@ -102,6 +104,15 @@ pub(crate) enum Command {
     SetBranchId {
         path: BranchPath,
         id: BranchId,
+    },
+    PutToken {
+        hash: TokenHash,
+        record: TokenRecord,
+    },
+    /// Removes the records of the clones whose last contact was before `time`.
+    ForgetClones {
+        database: String,
+        time: u64,
     },
 }
 
@@ -148,12 +159,14 @@ impl Command {
             Self::RestoreDatabase { database, .. }
             | Self::SetFrozen { database, .. }
             | Self::MarkResumption { database }
+            | Self::ForgetClones { database, .. }
             | Self::UpdateLegacyLastSeen { database, .. }
             | Self::UpdateLastSeen { database, .. }
             | Self::SetPushEpoch { database, .. } => Some(database),
             Self::SetUpgrade { .. }
             | Self::CreateDatabase { .. }
             | Self::DeleteDatabase { .. }
+            | Self::PutLegacyToken { .. }
             | Self::PutToken { .. }
             | Self::RecordChange(_)
             | Self::SetRecoveryCount(_) => None,
@@ -279,6 +292,13 @@ impl State {
             }
             Command::SetPushEpoch { database, clone, epoch } => {
                 self.get_database_mut(database)?.clones.set_push_epoch(nodes, clone, *epoch)?;
+            }
+            Command::ForgetClones { database, time } => {
+                self.get_database_mut(database)?.clones.forget_inactive(nodes, *time)?;
+            }
+            Command::PutLegacyToken { hash, record } => {
+                let record = convert_legacy_record(record.clone());
+                Arc::make_mut(&mut self.tokens).put_record(*hash, record);
             }
             Command::PutToken { hash, record } => {
                 Arc::make_mut(&mut self.tokens).put_record(*hash, record.clone());

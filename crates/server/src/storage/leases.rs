@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anabranch_history::Branch;
-use anabranch_protocol::LeaseId;
+use anabranch_protocol::{DatabaseId, LeaseId};
 use anabranch_store::ChunkHash;
 use anabranch_table::SchemaVersion;
 use parking_lot::Mutex;
@@ -19,8 +19,8 @@ const MAX_LEASE_COUNT: usize = 4096;
 pub(crate) enum LeasePurpose {
     /// The chunks were copied or uploaded for a proposal or a checkpoint.
     Copy,
-    /// A client downloads a backup.
-    Backup,
+    /// A client downloads a backup of this database.
+    Backup(DatabaseId),
     /// A scrub reads the chunks, some of which may be absent.
     Scrub,
     /// A client downloads this state of a log.
@@ -90,9 +90,13 @@ impl Leases {
     }
 
     pub fn list_copied_roots(&self) -> Vec<ChunkHash> {
+        self.list_roots_with(|purpose| matches!(purpose, LeasePurpose::Copy))
+    }
+
+    pub fn list_roots_with(&self, is_selected: impl Fn(&LeasePurpose) -> bool) -> Vec<ChunkHash> {
         let leases = self.leases.lock();
-        let copies = leases.values().filter(|lease| matches!(lease.purpose, LeasePurpose::Copy));
-        copies.flat_map(|lease| &lease.roots).copied().collect()
+        let selected = leases.values().filter(|lease| is_selected(&lease.purpose));
+        selected.flat_map(|lease| &lease.roots).copied().collect()
     }
 
     /// Forgets all leases, because their chunks may be damaged.

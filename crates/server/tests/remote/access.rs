@@ -107,7 +107,12 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
                 role: Role::Read,
                 name: "a".into(),
                 lifetime_seconds: None,
+                restrictions: Default::default(),
             },
+        ),
+        R::Change(
+            Fence::default(),
+            Change::ForgetClones { database: database(), inactive_for: Duration::MAX },
         ),
         R::ListTokens,
         R::Change(Fence::default(), Change::RevokeToken { id: 99 }),

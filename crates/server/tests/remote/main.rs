@@ -12,6 +12,7 @@ mod later_releases;
 mod lazy;
 mod memory;
 mod operations;
+mod restrictions;
 mod sync;
 mod upgrade;
 

@@ -3,7 +3,9 @@
 mod membership;
 mod status;
 
+use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_client::SchemaVersion;
 use anabranch_protocol::{DEFAULT_BRANCH, DatabaseId, RemoteClient};
@@ -13,13 +15,14 @@ use serde_json::json;
 pub use self::status::print_database;
 use crate::context::Context;
 use crate::error::Result;
-use crate::quantity::parse_version;
+use crate::quantity::{format_count, parse_duration, parse_version};
 
 const EXAMPLES: &str = "\
 Examples:
   anabranch remote add origin anabranch://db1:7400,db2:7400,db3:7400/tracker
   anabranch remote status
   anabranch remote clones
+  anabranch remote forget-clones --inactive-for 7d
   anabranch remote retire-version 1
   anabranch remote add-node db4:7400 --url anabranch://db1:7400";
 
@@ -57,6 +60,12 @@ enum Action {
     Status,
     /// Show each clone's name, schema version, last contact and last refusal
     Clones,
+    /// Remove inactive clones from `remote clones`, so that they no longer block `retire-version`
+    ForgetClones {
+        /// The time since a clone's last push or pull, such as 7d
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        inactive_for: Duration,
+    },
     /// Refuse all pushes to the database as unavailable
     Freeze,
     /// Accept pushes again
@@ -129,6 +138,18 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         Action::SetUrl(NamedUrl { name, database_url }) => {
             context.open_repository()?.set_remote_url(&name, &database_url)?;
             (json!({ "name": name, "url": database_url }), format!("Changed the URL of {name}"))
+        }
+        Action::ForgetClones { inactive_for } => {
+            let client = connect()?;
+            let mut clones = client.list_clones()?;
+            client.forget_clones(inactive_for)?;
+            let remaining_ids: HashSet<_> = client.list_clones()?.iter().map(|it| it.id).collect();
+            clones.retain(|clone| !remaining_ids.contains(&clone.id));
+            let objects =
+                clones.iter().map(|it| json!({ "id": it.id.to_string(), "name": it.name }));
+            let object =
+                json!({ "forgotten_clone_count": clones.len(), "clones": objects.collect_vec() });
+            (object, format!("Forgot {}", format_count(clones.len(), "clone")))
         }
         Action::Freeze => {
             connect()?.set_frozen(true)?;

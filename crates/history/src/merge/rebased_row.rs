@@ -33,7 +33,11 @@ impl RowMerger<'_> {
         // An overwrite can outlive the retraction of the write that preceded it.
         let initial_writes =
             self.get_writes().select_all(self.version, table, &row_id.key, filter)?;
-        if initial_writes.iter().any(|write| write.is_bulk || !write.is_update())
+        // The guard compares an update of a reference with the older ones, even if the base is unchanged.
+        let is_reference_update = |write: &DecodedWrite| {
+            table.foreign_keys.iter().flat_map(|key| &key.columns).any(|&it| write.is_writing(it))
+        };
+        if initial_writes.iter().any(|it| it.is_bulk || !it.is_update() || is_reference_update(it))
             || initial_writes.iter().chain(incoming).any(DecodedWrite::is_structural)
         {
             return Ok(None);

@@ -94,7 +94,7 @@ pub(crate) fn visit_entries(
     list_entries(nodes, branch, first_position)?.try_for_each(|entry| entry.map(|it| visit(&it)))
 }
 
-fn list_entries<'a>(
+pub(super) fn list_entries<'a>(
     nodes: &NodeStore,
     branch: &'a Branch,
     first_position: u64,

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableId, TableSchema};
+use anabranch_table::{ColumnId, Key, RowId, TableId, TableSchema};
 use anabranch_tree::Tree;
 
 use crate::merge::rebase::RebasedRows;
 use crate::merge::row::RowMerger;
+use crate::merge::window::list_entries;
 use crate::omitted_write::WriteSummary;
-use crate::{Result, RowDelta, TableWrites};
+use crate::{Entry, Result, RowDelta, TableWrites};
 
 type KeyVisitor<'a> = &'a mut dyn FnMut(&Key) -> Result<()>;
 
@@ -24,11 +25,11 @@ pub(in crate::merge) struct AffectedKeys<'a> {
 }
 
 impl<'a> AffectedKeys<'a> {
-    fn list_table_writes(self) -> impl Iterator<Item = (SchemaVersion, TableId, &'a TableWrites)> {
-        let commits = self.rows.entry.commits.iter();
+    fn list_writes(self, entry: &Entry, table: TableId) -> impl Iterator<Item = &TableWrites> {
+        let (commits, version) = (entry.commits.iter(), self.rows.version);
         let changesets = commits.flat_map(|accepted| accepted.commit.list_affected_changesets());
-        changesets
-            .flat_map(|it| it.tables.iter().map(|(table, writes)| (it.version, *table, writes)))
+        let tables = changesets.filter(move |it| it.version == version).flat_map(|it| &it.tables);
+        tables.filter(move |it| it.0 == table).map(|it| &it.1)
     }
 
     /// Returns whether keys of `table` may be listed.
@@ -40,9 +41,7 @@ impl<'a> AffectedKeys<'a> {
             {
                 true
             }
-            (None, _) => {
-                self.list_table_writes().any(|it| (it.0, it.1) == (self.rows.version, table))
-            }
+            (None, _) => self.list_writes(self.rows.entry, table).next().is_some(),
         }
     }
 
@@ -54,15 +53,44 @@ impl<'a> AffectedKeys<'a> {
         columns: &[ColumnId],
         visit: KeyVisitor,
     ) -> Result<()> {
-        let (nodes, mut listed) = (self.rows.reader.nodes, BTreeSet::new());
-        if let Some(rows) = self.unchecked_rows {
-            listed.extend(rows.iter().filter(|row| row.table == table.id).map(|row| &row.key));
-            return listed.into_iter().try_for_each(visit);
+        match self.unchecked_rows {
+            Some(rows) => {
+                let keys = rows.iter().filter(|row| row.table == table.id).map(|row| &row.key);
+                BTreeSet::from_iter(keys).into_iter().try_for_each(visit)
+            }
+            None => self.visit_entry(self.rows.entry, table, columns, visit),
         }
+    }
+
+    /// If the migrated rows are too many to list, any row of the log may be affected, also one whose base
+    /// row has passed to an equal row. This then visits the log's keys like [`Self::visit_written`].
+    pub fn visit_logged(
+        self,
+        table: &TableSchema,
+        columns: &[ColumnId],
+        visit: KeyVisitor,
+    ) -> Result<()> {
+        let RowMerger { branch, reader, version, .. } = *self.rows;
+        if self.unchecked_rows.is_none() && self.migrated.is_some_and(|it| it.is_unbounded) {
+            for entry in
+                list_entries(reader.nodes, reader.branch, branch.get_first_position(version))?
+            {
+                self.visit_entry(&entry?, table, columns, visit)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn visit_entry(
+        self,
+        entry: &Entry,
+        table: &TableSchema,
+        columns: &[ColumnId],
+        visit: KeyVisitor,
+    ) -> Result<()> {
+        let (nodes, mut listed) = (self.rows.reader.nodes, BTreeSet::new());
         let is_affecting = |delta: &_| WriteSummary::from_delta(delta).may_write(columns);
-        for (.., writes) in
-            self.list_table_writes().filter(|it| (it.0, it.1) == (self.rows.version, table.id))
-        {
+        for writes in self.list_writes(entry, table.id) {
             match writes {
                 TableWrites::Rows(writes) => {
                     let writes =
@@ -95,9 +123,7 @@ impl<'a> AffectedKeys<'a> {
         if self.unchecked_rows.is_some() {
             return self.visit_written(table, columns, visit);
         }
-        for (.., writes) in
-            self.list_table_writes().filter(|it| (it.0, it.1) == (self.rows.version, table.id))
-        {
+        for writes in self.list_writes(self.rows.entry, table.id) {
             for delta in writes.list_deltas(self.rows.reader.nodes, table) {
                 if let (key, RowDelta::Update(cells)) = delta?
                     && cells.iter().any(|cell| columns.contains(&cell.column))
@@ -122,19 +148,6 @@ impl<'a> AffectedKeys<'a> {
                 &branch.get_state(version)?.get_base_tree(table),
                 visit,
             )?;
-            // A key that has passed to an equal row is in no difference.
-            for (.., writes) in
-                self.list_table_writes().filter(|it| it.0 < version && it.1 == table)
-            {
-                match writes {
-                    TableWrites::Rows(writes) => {
-                        writes.iter().try_for_each(|write| visit(&write.key))?
-                    }
-                    TableWrites::Bulk(write) => write.list_key_trees().try_for_each(|keys| {
-                        self.visit_difference(&Tree::default(), keys, visit)
-                    })?,
-                }
-            }
         }
         migrated.list_rows().filter(|row| row.table == table).try_for_each(|row| visit(&row.key))
     }

@@ -138,12 +138,21 @@ impl PathReader<'_> {
             // A key can have had a row at an older version that the author's row does not come from.
             if older > RowChange::Inserted
                 && self.rows.is_independent_row(write, source.key.version, &source.key.row)?
+                && !self.has_lost_joined_insert(write, &source.key)?
             {
                 older = RowChange::None;
             }
             changes.push(source.get_change(&write.stamp).combine(older));
         }
         Ok(changes.into_iter().min().unwrap_or(RowChange::None))
+    }
+
+    fn has_lost_joined_insert(&self, write: &DecodedWrite, key: &WriteTarget) -> Result<bool> {
+        let (retired_sources, origins) =
+            (&Default::default(), write.list_origins().cloned().collect_vec());
+        let paths = super::path::PathReader::for_author(self.rows, retired_sources, &write.stamp);
+        paths
+            .has_lost_joined_insert(key.version, &key.row, &origins, &|it| write.stamp.includes(it))
     }
 
     /// Adds to `path` the keys from which the base row `newer` comes now.
@@ -285,6 +294,38 @@ impl<'a> KeyCheck<'a> {
                     let witnesses = [update.into(), Witness::from_amended(amended)];
                     self.report(Violation::new(Rule::Cell(column), witnesses))?;
                 }
+            }
+        }
+        if rule.is_none() && self.table.foreign_keys.iter().any(|it| it.columns.contains(&column)) {
+            self.check_reference_update(update, column, path)?;
+        }
+        Ok(())
+    }
+
+    /// Rule 1 for a reference. If a migration computes it, an unseen older update can leave the base cell
+    /// as it was and still mean another parent, which `update` would overwrite.
+    fn check_reference_update(
+        &mut self,
+        update: TargetWrite,
+        column: ColumnId,
+        path: &[OlderKey],
+    ) -> Result<()> {
+        let base_value =
+            self.base.zip(self.table.get_column_index(column)).map(|(base, index)| &base.0[index]);
+        if update.write.find_cell_change(column).map(|cell| &cell.after) == base_value {
+            return Ok(());
+        }
+        let own = self.history.list_cell_writes().filter(|it| it.column == Some(column));
+        let older = path
+            .iter()
+            .flat_map(|key| key.list_updates().filter(|it| key.find_column(it) == Some(column)));
+        let older = older.filter(TargetWrite::is_effective).collect_vec();
+        let all = own.filter(TargetWrite::is_effective).chain(older.iter().copied()).collect_vec();
+        for write in older {
+            if !all.iter().any(|it| it.get_stamp().descends_from(write.get_stamp()))
+                && write.get_stamp() != update.get_stamp()
+            {
+                self.report(Violation::new(Rule::Cell(column), [update.into(), write.into()]))?;
             }
         }
         Ok(())

@@ -72,6 +72,8 @@ pub(super) struct RowStart {
     pub is_replaced: bool,
     /// If the row has changed its key, the origins that the author of the first change saw.
     origins: Option<Vec<Origin>>,
+    /// The position of the earliest write that was read. An amendment can lower it.
+    first_position: u64,
 }
 
 /// Reads the writes at `first_position` or later. Every view must have all earlier commits.
@@ -142,6 +144,9 @@ impl<'a> PathReader<'a> {
                 inserts: inserts.map(|head| head.stamp.position).collect(),
                 is_replaced: writes.iter().any(is_replacing),
                 origins: departure.map(|it| it.list_origins().cloned().collect()),
+                first_position: (histories.values().filter_map(|it| it.writes.first()))
+                    .map(|it| it.stamp.position)
+                    .fold(self.first_position, u64::min),
                 row: target.row,
             });
         }
@@ -156,36 +161,97 @@ impl<'a> PathReader<'a> {
         origins: &[Origin],
         view: View,
     ) -> Result<bool> {
-        let find_starts = |paths: Self| -> Result<_> {
-            Ok([
-                paths.find_start(version, seen, view)?,
-                paths.find_start(version, merged, &|_| true)?,
-            ])
-        };
-        let has_same_inserts = |[seen, merged]: &[RowStart; 2]| {
-            seen.row == merged.row
+        let rows = [seen, merged];
+        let [seen, merged] = &self.find_starts(version, rows, view)?;
+        let start_origins = seen.origins.as_deref().unwrap_or(origins);
+        if !seen.inserts.is_empty() || seen.is_replaced || merged.is_replaced {
+            return Ok(seen.row == merged.row
                 && !seen.inserts.is_empty()
                 && seen.inserts.is_subset(&merged.inserts)
-        };
-        let starts = find_starts(self)?;
-        let [seen, merged] = &starts;
-        if !seen.inserts.is_empty() || seen.is_replaced || merged.is_replaced {
-            return Ok(has_same_inserts(&starts));
+                && !self.has_lost_joined_insert(version, &seen.row, start_origins, view)?);
         }
         if version.0 <= 1 || !self.may_lack_older_writes() {
             return Ok(seen.row == merged.row);
         }
-        let origins = seen.origins.as_deref().unwrap_or(origins);
         if (merged.inserts.is_empty()
             || self.rows.has_base_row(version, &merged.row, self.first_position)?)
-            && self.have_same_source(version, [&seen.row, &merged.row], origins, view)?
+            && self.have_same_source(version, [&seen.row, &merged.row], start_origins, view)?
         {
             return Ok(true);
         }
-        // The row has no source if it was inserted at this version, before `first_position`.
+        // The row has another source, or none, if it got its key at this version before `first_position`.
         let first_position = self.rows.branch.get_first_position(version);
         Ok(first_position < self.first_position
-            && has_same_inserts(&find_starts(Self { first_position, ..self })?))
+            && Self { first_position, ..self }.is_same_row(version, rows, origins, view)?)
+    }
+
+    /// Follows `seen` back in `view` and `merged` in the merged rows, both to the same position.
+    fn find_starts(
+        mut self,
+        version: SchemaVersion,
+        [seen, merged]: [&RowId; 2],
+        view: View,
+    ) -> Result<[RowStart; 2]> {
+        loop {
+            let starts = [
+                self.find_start(version, seen, view)?,
+                self.find_start(version, merged, &|_| true)?,
+            ];
+            let first_position = starts[0].first_position.min(starts[1].first_position);
+            if first_position == self.first_position {
+                return Ok(starts);
+            }
+            self.first_position = first_position;
+        }
+    }
+
+    /// Returns whether `row` in `view` was an insert of `version` together with an equal late insert,
+    /// and the latter has since been discarded or removed.
+    pub fn has_lost_joined_insert(
+        self,
+        version: SchemaVersion,
+        row: &RowId,
+        origins: &[Origin],
+        view: View,
+    ) -> Result<bool> {
+        let list_older_writes = |paths: Self| -> Result<_> {
+            let key = Cells { version, row: row.clone(), columns: Vec::new() };
+            let mut writes = paths.list_source_writes(&key)?;
+            for origin in origins.iter().filter(|it| it.version == version && it.target == *row) {
+                let (version, row) = (SchemaVersion(version.0 - 1), origin.source.clone());
+                writes.extend(paths.list_writes(&Cells { version, row, columns: Vec::new() })?);
+            }
+            Ok(writes)
+        };
+        if !self.may_lack_older_writes()
+            || !list_older_writes(self)?.iter().any(|it| it.differs_in(view))
+        {
+            return Ok(false);
+        }
+        let key = WriteTarget::from_key(version, row.clone());
+        let history = self
+            .rows
+            .get_writes()
+            .read_target(&key, self.rows.branch.get_first_position(version))?;
+        for insert in history.list_newest(view).into_iter().filter(|it| !it.has_base_row()) {
+            let writes = list_older_writes(Self::for_author(
+                self.rows,
+                self.retired_sources,
+                &insert.stamp,
+            ))?;
+            let is_newest = |write: &PathWrite, view: View| {
+                write.is_effective(view)
+                    && !writes
+                        .iter()
+                        .any(|it| it.stamp.descends_from(&write.stamp) && it.is_effective(view))
+            };
+            let mut late =
+                writes.iter().filter(|it| it.is_plain_insert && !insert.stamp.includes(&it.stamp));
+            if late.any(|it| is_newest(it, view) && !is_newest(it, &|_| true)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Like [`Self::is_same_row`], for rows of the base of `version`.

@@ -18,6 +18,7 @@ use super::path::{Cells, PathReader, PathWrite, View};
 use super::retired_sources::RetiredSources;
 use crate::merge::cell::{ColumnReference, DecodedWrite};
 use crate::merge::consequence::is_same_key;
+use crate::merge::row::RowMerger;
 use crate::merge::write_check::WriteCheck;
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::SkippedCopies;
@@ -205,6 +206,7 @@ impl ReferenceCheck<'_> {
             Ok(())
         };
         keys.visit_updated(child, &foreign_key.columns, &mut check_child)?;
+        keys.visit_logged(child, &foreign_key.columns, &mut check_child)?;
         keys.visit_migrated(child.id, &mut check_child)
     }
 
@@ -217,6 +219,17 @@ impl ReferenceCheck<'_> {
             if let Some(reference) = self.find_reference(key)?
                 && cache.get_or_compute(&reference.parent, || {
                     self.may_have_changed(&reference.parent)
+                })?
+            {
+                self.check_reference(&reference)?;
+            }
+            Ok(())
+        })?;
+        let mut cache = ParentCache::default();
+        keys.visit_logged(self.child, &self.foreign_key.columns, &mut |key| {
+            if let Some(reference) = self.find_reference(key)?
+                && cache.get_or_compute(&reference.parent, || {
+                    self.may_be_new_parent(&reference.parent)
                 })?
             {
                 self.check_reference(&reference)?;
@@ -249,7 +262,8 @@ impl ReferenceCheck<'_> {
             return Ok(());
         }
         let nodes = check.rows.reader.nodes;
-        let mut check_parent = |key: &Key| {
+        // With `is_logged`, the incoming commits may have changed the children instead.
+        let mut check_parent = |key: &Key, is_logged: bool| {
             let Some(row) = check.head.get_row(nodes, parent.id, key)? else { return Ok(()) };
             let Some(values) = select_values(parent, &row, &foreign_key.parent_columns) else {
                 return Ok(());
@@ -257,24 +271,53 @@ impl ReferenceCheck<'_> {
             let find_children =
                 |limit| check.head.find_keys(nodes, child, &foreign_key.columns, &values, limit);
             let cells = self.create_cells(parent.id, key, &foreign_key.parent_columns);
-            if find_children(1)?.is_empty()
-                || !self.has_incoming_change(self.read_incoming().list_writes(&cells)?)
-                || !self.may_have_changed(&cells)?
-            {
+            if find_children(1)?.is_empty() || !(is_logged || self.may_be_new_parent(&cells)?) {
                 return Ok(());
             }
             for key in find_children(usize::MAX)? {
                 let child = self.create_cells(child.id, &key, &foreign_key.columns);
-                self.check_reference(&Reference {
-                    child,
-                    parent: cells.clone(),
-                    values: values.clone(),
-                })?;
+                if !is_logged
+                    || self.has_incoming_change(self.read_incoming().list_source_writes(&child)?)
+                {
+                    self.check_reference(&Reference {
+                        child,
+                        parent: cells.clone(),
+                        values: values.clone(),
+                    })?;
+                }
             }
             Ok(())
         };
-        keys.visit_written(parent, &foreign_key.parent_columns, &mut check_parent)?;
-        keys.visit_migrated(parent.id, &mut check_parent)
+        keys.visit_written(parent, &foreign_key.parent_columns, &mut |key| {
+            check_parent(key, false)
+        })?;
+        keys.visit_logged(parent, &foreign_key.parent_columns, &mut |key| check_parent(key, true))?;
+        keys.visit_migrated(parent.id, &mut |key| check_parent(key, false))
+    }
+
+    /// Returns whether the incoming commits may have given the values of `parent` to another row.
+    fn may_be_new_parent(&self, parent: &Cells) -> Result<bool> {
+        Ok((self.has_incoming_change(self.read_incoming().list_writes(parent)?)
+            || (self.may_have_other_sources()?
+                && self.has_new_source(parent.version, &parent.row)?))
+            && self.may_have_changed(parent)?)
+    }
+
+    /// Returns whether this merge has changed the keys from which the base row `row` of `version` comes.
+    fn has_new_source(&self, version: SchemaVersion, row: &RowId) -> Result<bool> {
+        let rows = self.check.rows;
+        let Some(branch) =
+            rows.reader.refreshed_branch.as_ref().filter(|it| version <= it.get_version())
+        else {
+            return Ok(false);
+        };
+        let sources = rows.list_exact_sources(version, row)?;
+        let mut is_new =
+            sources != RowMerger { branch, ..*rows }.list_exact_sources(version, row)?;
+        for source in &sources {
+            is_new = is_new || self.has_new_source(SchemaVersion(version.0 - 1), source)?;
+        }
+        Ok(is_new)
     }
 
     fn create_cells(&self, table: TableId, key: &Key, columns: &[ColumnId]) -> Cells {
@@ -439,8 +482,9 @@ impl ReferenceCheck<'_> {
                 (self.list_authors(paths, reference)?, paths.list_source_writes(child)?);
         }
         for author in &authors {
-            let Some(changes) = self.find_parent_changes(reference, author)? else { continue };
+            let Some(mut changes) = self.list_parent_writes(reference, author)? else { continue };
             if !self.is_accepted(paths, child, &changes)? && !is_settled(paths, reference)? {
+                changes.retain(|write| write.differs_in(&|stamp| author.stamp.includes(stamp)));
                 let key = WriteTarget::from_key(child.version, child.row.clone());
                 let columns = [None].into_iter().chain(child.columns.iter().copied().map(Some));
                 let written =
@@ -462,10 +506,10 @@ impl ReferenceCheck<'_> {
         }
         paths.first_position = paths.first_position.min(version_position);
         let mut changes = paths.list_writes(parent)?;
-        changes.retain(|it| it.target.version == parent.version && it.is_effective(&|_| true));
         if self.is_accepted(paths, child, &changes)? || is_settled(paths, reference)? {
             return Ok(None);
         }
+        changes.retain(|it| it.target.version == parent.version && it.is_effective(&|_| true));
         older_writes.sort_by_key(|write| std::cmp::Reverse(write.stamp.position));
         Ok(Some(
             older_writes.into_iter().chain(changes).map(|write| write.target).unique().collect(),
@@ -489,13 +533,18 @@ impl ReferenceCheck<'_> {
                 write.get_written_value(at).is_none_or(|written| written == value)
             })
         };
-        let heads = find_heads(writes.into_iter(), |write| &write.stamp).into_iter();
+        // An update also supersedes the reference of an equal insert that its author lacked.
+        let heads = find_heads(writes.into_iter(), |write| &write.stamp);
+        let is_updated =
+            heads.iter().any(|it| child.columns.iter().all(|&id| it.has_target(Some(id))));
+        let heads = heads.into_iter().filter(|it| !(is_updated && it.is_plain_insert()));
         let heads = heads.filter(|write| !write.is_delete()).filter(has_values).cloned();
         heads.map(|write| paths.rows.find_moved_insert(self.child, write)).collect()
     }
 
-    /// If `author` meant another parent, returns the writes that differ in its view of the two rows.
-    fn find_parent_changes(
+    /// If `author` meant another parent, returns the writes to the two rows that it may lack or had with
+    /// another status.
+    fn list_parent_writes(
         &self,
         reference: &Reference,
         author: &DecodedWrite,
@@ -530,25 +579,29 @@ impl ReferenceCheck<'_> {
             changes.extend(paths.list_writes(&paths.find_source_cells(&target, &origin.source)?)?);
         }
         changes.extend(paths.list_writes(parent)?);
-        changes.retain(|write| write.differs_in(&view));
         changes.sort_by_key(|write| {
             (write.target.column.is_some(), std::cmp::Reverse(write.target.version))
         });
         Ok(Some(changes))
     }
 
-    /// Returns whether a log that is being merged had the writes to `child` and the `changes` of its
+    /// Returns whether a log that is being merged had the writes to `child` and the `parent_writes` of its
     /// parent as they are now. An earlier release may have accepted them.
-    fn is_accepted(&self, paths: PathReader, child: &Cells, changes: &[PathWrite]) -> Result<bool> {
+    fn is_accepted(
+        &self,
+        paths: PathReader,
+        child: &Cells,
+        parent_writes: &[PathWrite],
+    ) -> Result<bool> {
         let logs = &self.check.rows.reader.merged_commits;
-        if logs.is_empty() || changes.is_empty() {
+        if logs.is_empty() || parent_writes.is_empty() {
             return Ok(false);
         }
         let child_writes = paths.list_writes(child)?;
         Ok(logs.iter().any(|log| {
             !child_writes
                 .iter()
-                .chain(changes)
+                .chain(parent_writes)
                 .any(|it| it.differs_in(&|stamp| log.includes(stamp)))
         }))
     }

@@ -183,7 +183,7 @@ impl RowMerger<'_> {
             }));
         }
         if lineage_map.is_identity(table.id) {
-            inputs.extend(columns.iter().filter(|it| table.primary_key.contains(it)));
+            inputs.extend(&table.primary_key);
         } else if let Some(columns) = find_copied(&table.primary_key)
             .or_else(|| find_copied(&table.content_key.as_ref()?.source_columns))
         {

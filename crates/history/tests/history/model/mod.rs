@@ -10,6 +10,7 @@ mod checker;
 mod generator;
 mod merges;
 mod migration;
+mod regressions;
 mod restores;
 mod rules;
 mod scenarios;
@@ -32,19 +33,12 @@ use self::world::{Statistics, World};
 /// The histories that `journal/bug-open-oracle-histories.md` describes, each with the kind of its failure.
 const EXPECTED_FAILURES: &[(Mix, u64, &str)] = &[
     (Mix::HOSTILE, 1933, "Ours cannot win a pull although it has the newest version"),
-    (Mix::HOSTILE, 2429, "the engine has a false ReusedKey conflict in a branch merge"),
-    (Mix::HOSTILE, 6013, "the engine misses a conflict of the rule 'removal'"),
     (Mix::HOSTILE, 6434, "the engine misses a conflict of the rule 'base row'"),
-    (Mix::HOSTILE, 7990, "the engine misses a conflict of the rule 'inherited cell'"),
-    (Mix::HOSTILE, 8102, "the engine misses a conflict of the rule 'cell'"),
     (Mix::HOSTILE, 10645, "Theirs cannot win a branch merge although it has the newest version"),
     (Mix::HOSTILE, 12283, "the engine misses a conflict of the rule 'reference'"),
     (Mix::HOSTILE, 14613, "the engine misses a conflict of the rule 'other row'"),
     (Mix::HOSTILE, 30566, "two rows have event"),
-    (Mix::HOSTILE, 35656, "a write to note.event_id was lost without being seen or listed"),
-    (Mix::RESOLUTIONS, 1498, "the engine misses a conflict of the rule 'reference'"),
     (Mix::RESOLUTIONS, 13902, "the engine misses a conflict of the rule 'undone'"),
-    (Mix::RESOLUTIONS, 19793, "the oracle's rows differ from what their authors meant"),
 ];
 
 const ACTION_COUNT: u64 = 50;
@@ -60,6 +54,18 @@ fn run_steps(seed: u64, mix: &Mix, steps: &[u64]) -> (World, Option<String>) {
     });
     (generator.world, message)
 }
+
+/// Defines a test for each minimized history, given by its mix, its seed and its remaining steps.
+macro_rules! pin_histories {
+    ($($name:ident: $mix:ident $seed:literal $steps:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            let (world, message) = super::run_steps($seed, &super::Mix::$mix, &$steps);
+            assert_eq!(message, None, "{}", world.trace.join("\n"));
+        }
+    )*};
+}
+use pin_histories;
 
 /// Returns the start of a failure's message, which does not depend on the rows.
 fn get_failure_kind(message: &str) -> String {

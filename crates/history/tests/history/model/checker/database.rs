@@ -205,20 +205,16 @@ impl Database {
             Some(Rule::Sum) => Cell::Plain(Some(
                 row.cells[column].get_integer() + own.iter().map(get_integer).sum::<i64>(),
             )),
-            Some(Rule::Max) => Cell::Plain(
-                list_live(&(&row.inserts | &row.writes[column])).into_iter().map(get_integer).max(),
-            ),
+            // A later write stands even if its author had discarded an earlier one that has returned.
+            Some(Rule::Max) => {
+                let all = &row.inserts | &row.writes[column];
+                let newest = all
+                    .iter()
+                    .filter(|it| !all.iter().any(|later| later.ancestors.contains(it.commit)));
+                Cell::Plain(newest.map(get_integer).max())
+            }
             None => {
-                let mut live = list_live(&row.writes[column]);
-                // Older writes may have changed a reference and changed it back.
-                if table.find_reference(column).is_some()
-                    && own
-                        .iter()
-                        .flat_map(|it| &it.previous)
-                        .any(|it| self.is_equal(it, &row.cells[column]))
-                {
-                    live.retain(|&effect| own.contains(effect));
-                }
+                let live = list_live(&row.writes[column]);
                 let cells = live.iter().map(|&it| {
                     if own.contains(it) { &it.cells[column] } else { &row.cells[column] }
                 });

@@ -35,8 +35,7 @@ pub struct Effect {
     pub targets: Vec<Target>,
     pub cells: Cells,
     pub reads_cell: bool,
-    /// The cell that the write has replaced.
-    pub previous: Option<Cell>,
+
     /// The parent whose delete in the same commit caused this action.
     pub cause: Tokens,
     /// The numbers of the writes in effect that it overwrote, or that gave its cause.
@@ -170,7 +169,7 @@ impl Checker {
                     true => vec![Target::from_key(version, old_address), key],
                     false => vec![key.with_column(column)],
                 };
-                effect.previous = Some(old[column].clone());
+
                 effect.reads_cell = working_set.read_cells.contains(&(address, column));
                 match table.get_rule(column) {
                     Some(Rule::Sum) => {

@@ -94,6 +94,8 @@ pub struct Row {
     pub creations: Creations,
     /// The updates and increments in effect on the row.
     pub writes: BTreeMap<Name, Writes>,
+    /// The cells of a ranked copy or a group. They inherit no write, so only their values are compared.
+    pub computed_columns: BTreeSet<Name>,
 }
 
 impl Row {
@@ -313,7 +315,9 @@ impl Log {
             if row.creations.is_empty() {
                 row.creations.insert(Creation::Group(key.address));
             }
-            row.writes.retain(|column, _| self.get_table(key).columns.contains(column));
+            let is_copy =
+                path.windows(2).any(|it| it[0] == key && it[1].address.table != key.address.table);
+            row.writes.retain(|column, _| !is_copy && self.get_table(key).columns.contains(column));
             for column in self.list_written_columns(commits, key) {
                 let mut cell = self.find_effective(commits, key.with_column(column));
                 cell.retain(|&write| self.writes[write].is_same_row(&row.creations));

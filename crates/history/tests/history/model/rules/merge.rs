@@ -77,7 +77,10 @@ impl Oracle {
                 |source| input.rows[&source].clone(),
             );
             row.path.insert(0, Target::from_key(version, address));
-            row.writes.retain(|column, _| values.contains_key(column));
+            if source.is_none_or(|source| source.table != table) {
+                row.writes.clear();
+                row.computed_columns = values.keys().copied().collect();
+            }
             base.insert(address, Row { values, ..row });
             source.map(|source| dropped.remove(&source));
         }
@@ -201,26 +204,10 @@ impl Oracle {
         let log = &self.log;
         for reference in &log.get_table(row.path[0]).references {
             let (column, value) = (reference.column, row.values[reference.column]);
-            let mut writes = match row.writes.get(column) {
+            let writes = match row.writes.get(column) {
                 Some(writes) => log.list_newest(writes),
                 None => row.list_inserts().collect(),
             };
-            // A write after a conversion has met the older writes as a computed cell.
-            let get_schema = |write: usize| &log.schemas[log.writes[write].target.version];
-            let is_superseded = |older: usize, write: usize| {
-                log.writes[write].kind == Kind::Update
-                    && log.writes[older].target.version < log.writes[write].target.version
-                    && get_schema(write).is_converted(
-                        get_schema(older),
-                        row.path[0].address.table,
-                        column,
-                    )
-            };
-            writes = writes
-                .iter()
-                .copied()
-                .filter(|&older| !writes.iter().any(|&it| is_superseded(older, it)))
-                .collect();
             let is_meant = |parent: &&Row| {
                 let creations = log.trace_key_changes(&parent.creations);
                 let mut meant =

@@ -71,26 +71,24 @@ impl Log {
                     standing.iter().map(get_value).max().flatten()
                 }
                 None => {
-                    // A converted reference is a computed cell. Older writes that leave its value as it was do not count.
-                    let is_seen = own.iter().any(|&it| {
-                        self.writes[it]
-                            .seen_base_row
-                            .as_ref()
-                            .is_some_and(|row| row.values[column] == start.values[column])
-                    });
-                    standing.retain(|&it| {
-                        let [own, older] =
-                            [target, self.writes[it].target].map(|it| &self.schemas[it.version]);
-                        !(is_seen && own.is_converted(older, target.address.table, column))
-                    });
-                    let values: BTreeSet<_> =
+                    let mut values: BTreeSet<_> =
                         (standing.iter())
                             .map(|it| {
                                 if own.contains(it) { get_value(it) } else { start.values[column] }
                             })
                             .collect();
                     let readers = standing.iter().filter(|&&it| self.writes[it].reads_cell);
-                    if values.len() > 1 || readers.count() > 1 {
+                    // A computed cell that no newest update had counts as a write that read it.
+                    let has_base_value = |write: &usize| {
+                        self.writes[*write]
+                            .seen_base_row
+                            .as_ref()
+                            .is_some_and(|row| row.values[column] == start.values[column])
+                    };
+                    let is_recomputed = start.computed_columns.contains(column)
+                        && !standing.iter().any(has_base_value);
+                    values.extend(is_recomputed.then_some(start.values[column]));
+                    if values.len() > 1 || readers.count() + usize::from(is_recomputed) > 1 {
                         conflicts.push(Conflict::new("cell", target));
                     }
                     *values.first().unwrap()
@@ -210,19 +208,19 @@ impl Log {
         };
         let row = self.merge_cells(commits, &start, cells, &mut Vec::new());
         let seen_rows = removals.iter().flat_map(|removal| &removal.seen_row);
-        // A migration can compute other cells than those that a key change copied, or that a deleted group had.
-        let is_group = seen.list_inserts().count() < seen.creations.len();
-        let has_copied_values = |removal: &&Write| match removal.moves_row {
-            true => removal.seen_row.as_ref().unwrap().values == row.values,
-            false => {
-                !is_group
-                    || base
-                        .zip(removal.seen_base_row.as_ref())
-                        .is_none_or(|(base, seen)| base.values == seen.values)
-            }
+        // A migration can compute other cells than those that a key change copied, or that a deleted row had.
+
+        let has_copied_values = |removal: &&Write| {
+            !removal.moves_row || removal.seen_row.as_ref().unwrap().values == row.values
+        };
+        let has_computed_values = |removal: &&Write| {
+            base.zip(removal.seen_base_row.as_ref()).is_none_or(|(base, seen)| {
+                base.computed_columns.iter().all(|it| base.values[it] == seen.values[it])
+            })
         };
         row.list_cell_writes() == seen_rows.flat_map(Row::list_cell_writes).collect()
             && removals.iter().all(has_copied_values)
+            && removals.iter().any(has_computed_values)
     }
 
     /// Returns whether a renumbering of an insert of `key` is in effect, although a concurrent commit has

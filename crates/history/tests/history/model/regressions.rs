@@ -1,0 +1,40 @@
+//! One minimized history for each cause of a former difference between the engine and the oracle.
+
+super::pin_histories! {
+    confirmed_swap_does_not_hide_a_passed_unique_value:
+        HOSTILE 10249 [2, 10, 22, 25, 26, 43, 44];
+    confirmed_swap_does_not_hide_a_passed_key:
+        RESOLUTIONS 8679 [9, 11, 15, 25, 27, 33, 34, 39];
+    confirmed_older_key_change_causes_no_conflict:
+        HOSTILE 15090 [2, 6, 7, 9, 14, 21, 30, 44];
+    merged_log_does_not_accept_a_reference_that_a_retraction_redirects:
+        RESOLUTIONS 1498 [4, 12, 18, 29, 30, 35, 38, 42];
+    merged_log_does_not_accept_a_unique_value_that_a_retraction_passes:
+        RESOLUTIONS 14820 [12, 17, 22, 37, 47];
+    late_bulk_reinsert_of_a_parent_conflicts_with_its_child:
+        HOSTILE 7928 [1, 8, 9, 15];
+    retracted_bulk_swap_of_identical_parents_conflicts_with_their_child:
+        HOSTILE 25972 [2, 3, 6, 15, 16, 17, 18, 32, 47];
+    restored_update_that_shifts_an_ordinal_conflicts_with_a_child:
+        TRACKER 2915 [6, 8, 9, 10, 16, 19, 21];
+    late_key_change_does_not_hide_a_discarded_update_of_a_parent:
+        HOSTILE 14981 [0, 7, 13, 15, 20, 34];
+    child_conflicts_with_the_revert_of_a_late_insert_of_its_parent:
+        HOSTILE 19364 [0, 8, 19, 20, 22, 24, 33, 38, 39, 41];
+    child_conflicts_with_the_discarding_of_one_joined_insert:
+        HOSTILE 13945 [5, 16, 20, 29, 30, 36, 37, 38, 40, 44];
+    key_change_conflicts_with_the_revert_of_one_joined_insert:
+        HOSTILE 31430 [0, 1, 2, 3, 6, 7, 8, 10, 15, 17, 19, 47];
+    late_reference_to_another_parent_with_the_same_new_key_conflicts:
+        HOSTILE 35656 [11, 15, 18, 22, 24, 33, 42, 43, 48, 49];
+    late_reference_that_a_migration_clears_conflicts_with_an_update:
+        HOSTILE 35449 [5, 10, 11, 21, 43];
+    update_supersedes_the_reference_of_an_equal_insert:
+        HOSTILE 4796 [1, 2, 12, 20];
+    deletes_of_a_group_merge_if_one_had_its_values:
+        HOSTILE 10754 [2, 8, 17, 39, 41, 43, 47];
+    ranked_copy_merges_with_a_late_update_that_keeps_its_value:
+        HOSTILE 8102 [8, 21, 31, 40, 41];
+    later_maximum_stands_after_an_earlier_one_returns:
+        RESOLUTIONS 19793 [11, 23, 25, 32];
+}

@@ -269,7 +269,6 @@ impl Simulation {
 const EXPECTED_FAILURES: &[(usize, &str)] = &[
     (385, "redirects [((2, (5, [Integer(1)])), 9)]"),
     (1122, "the consequences are {}, expected"),
-    (1162, "redirects [((2, (3, [Integer(3)])), 9)]"),
     (1629, "left: {Conflict { kind: Cell, rows: {(1, [Uuid([78, 200"),
 ];
 

@@ -156,11 +156,18 @@ fn key_change_merges_with_no_other_write_to_its_keys() {
 }
 
 #[test]
-fn delete_conflicts_with_the_delete_of_a_later_row() {
+fn delete_merges_with_the_delete_of_a_later_row_unless_the_first_has_moved() {
     let start = create_database(&[INSERT]);
-    let left = create_author(&start, &[DELETE, INSERT, DELETE], 1);
+    let merge_with_delete = |statements: &[&str]| {
+        merge_authors(
+            &start,
+            &create_author(&start, statements, 1),
+            &create_author(&start, &[DELETE], 2),
+        )
+    };
+    assert_eq!(merge_with_delete(&[DELETE, INSERT, DELETE]), Ok(String::new()));
     assert_eq!(
-        merge_authors(&start, &left, &create_author(&start, &[DELETE], 2)),
+        merge_with_delete(&["UPDATE t SET id = 2", INSERT, "DELETE FROM t WHERE id = 1"]),
         Err(vec![Existence])
     );
 }

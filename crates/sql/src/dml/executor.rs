@@ -96,7 +96,7 @@ impl Executor<'_> {
         if let Some(deriver) = &mut self.deriver {
             self.writer.assign_content_key(table, deriver, &mut row)?;
         }
-        let key = table.encode_key(&row);
+        let mut key = table.encode_key(&row);
         if !self.writer.check_row(table, &key, &row, policy)? {
             return Ok(());
         }
@@ -116,6 +116,14 @@ impl Executor<'_> {
                 }
                 ConflictPolicy::Ignore => return Ok(()),
                 ConflictPolicy::Replace => {
+                    // An identical row keeps its hidden key, so that replacing it is no write.
+                    if let Some(index) = table.get_hidden_key_index()
+                        && let Some(holder) =
+                            self.writer.get_matched_row(table.id, &first.holder)?
+                        && (0..row.len()).all(|it| it == index || row[it] == holder[it])
+                    {
+                        (key, row) = (first.holder.clone(), holder);
+                    }
                     self.writer.delete_holders(table, &conflicts)?;
                     self.writer.run_actions()?;
                 }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# Promise (merging.md#rules): without a primary key, equal rows are one row, so a new child merges.
-# It conflicts if its parent was inserted and then updated, and lost against an insert of the updated row.
-# Cause: list_retracted_writes compares the rows as they were inserted. CONTROL=1 leaves out the update.
+# Without a primary key, a child passes to a concurrent insert of an equal row if the insert of its parent loses.
+# That also holds if the parent became equal by an update. CONTROL=1 leaves out the update.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (login TEXT UNIQUE, name TEXT);
   CREATE TABLE grants (id INTEGER PRIMARY KEY, holder TEXT REFERENCES users (login))" "" a b c

@@ -6,10 +6,10 @@
 use anabranch_table::{ForeignKey, Key, RowId, TableSchema};
 
 use super::key_check::KeyCheck;
-use super::path::{Cells, PathReader};
+use super::path::{Cells, PathReader, View};
 use super::retired_sources::RetiredSources;
 use crate::Result;
-use crate::merge::cell::DecodedWrite;
+use crate::merge::cell::{ColumnReference, DecodedWrite};
 use crate::stamp::Stamp;
 
 impl KeyCheck<'_> {
@@ -74,5 +74,36 @@ impl KeyCheck<'_> {
             let values: Option<Vec<_>> = parent.primary_key.iter().map(find_value).collect();
             Some(Key::from_values(&values?))
         })
+    }
+}
+
+impl PathReader<'_> {
+    /// Returns whether `table` has no primary key, the insert of the row `seen` in `view` has been discarded,
+    /// and `merged` comes from a concurrent insert of the same values. Under one key, they would be one row.
+    pub(super) fn has_yielded_to_equal_insert(
+        self,
+        table: &TableSchema,
+        [seen, merged]: [&Cells; 2],
+        view: View,
+    ) -> Result<bool> {
+        let Some(key_index) = table.get_hidden_key_index() else { return Ok(false) };
+        let reader = self.rows.get_writes();
+        let history = reader.read_key(seen.version, &seen.row, self.first_position)?;
+        let Some(discarded) =
+            history.list_key_writes().find(|it| it.write.is_plain_insert() && !it.is_effective())
+        else {
+            return Ok(false);
+        };
+        let position = discarded.get_stamp().ancestors.get_prefix();
+        let writes = self.rows.list_writes(merged.version, table, &merged.row.key, position)?;
+        let insert = writes.first().filter(|it| !it.stamp.includes(discarded.get_stamp()));
+        let Some(row) = insert.and_then(DecodedWrite::get_inserted_row) else { return Ok(false) };
+        Ok(table.columns.iter().enumerate().all(|(index, column)| {
+            let cell = history.select_target(table, Some(column.id));
+            let write = cell.list_newest(view).first().copied().unwrap_or(discarded.write);
+            index == key_index
+                || column.merge_rule.is_some()
+                || write.get_written_value(ColumnReference { column, index }) == Some(&row[index])
+        }))
     }
 }

@@ -116,7 +116,7 @@ impl<'a> KeyCheck<'a> {
         Ok(())
     }
 
-    /// Rule 2: the newest writes to the key are deletes of one row, or equal inserts.
+    /// Rule 2: the newest writes to the key are deletes, or equal inserts.
     fn check_newest_key_writes(&mut self) -> Result<()> {
         let newest = self.list_newest_key_writes();
         let Some((&first, others)) = newest.split_last() else { return Ok(()) };
@@ -147,6 +147,8 @@ impl<'a> KeyCheck<'a> {
                 write.is_effective_for(first.get_stamp())
                     == write.is_effective_for(second.get_stamp())
                     || [first, second].iter().any(|it| it.get_stamp() == write.get_stamp())
+// Deletes leave no row, unless a key change has taken one away.
+|| (first.write.is_delete() && write.is_effective() && !write.write.is_key_change())
             })
         };
         Ok(is_equal

@@ -25,7 +25,7 @@ enum RowChange {
     None,
     /// Only inserts were added. They are equal to the author's row, if there was one.
     Inserted,
-    /// Only deletes were added.
+    /// The row was deleted, and no write was discarded.
     Deleted,
     Replaced,
 }
@@ -77,6 +77,12 @@ impl OlderKey {
             false => RowChange::Inserted,
         };
         let writes = self.list_changed_key_writes(stamp);
+        // What follows the delete of a row concerns other rows.
+        let is_deleted =
+            writes.first().is_some_and(|it| it.write.is_row_removal() && !it.write.is_key_change());
+        if is_deleted && writes.iter().all(TargetWrite::is_effective) {
+            return RowChange::Deleted;
+        }
         writes.iter().map(classify).fold(RowChange::None, RowChange::combine)
     }
 }
@@ -142,7 +148,15 @@ impl PathReader<'_> {
             {
                 older = RowChange::None;
             }
-            changes.push(source.get_change(&write.stamp).combine(older));
+            let is_added = |it: &TargetWrite| it.is_effective() && !it.write.is_key_change();
+            changes.push(match older {
+                RowChange::Deleted
+                    if source.list_changed_key_writes(&write.stamp).iter().all(is_added) =>
+                {
+                    older
+                }
+                _ => source.get_change(&write.stamp).combine(older),
+            });
         }
         Ok(changes.into_iter().min().unwrap_or(RowChange::None))
     }

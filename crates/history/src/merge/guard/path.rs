@@ -324,15 +324,23 @@ impl<'a> PathReader<'a> {
                     return Ok(false);
                 }
             }
+            let key = history.select_target(table, None);
+            let (seen, merged) = (key.list_newest(view), key.list_newest(is_merged));
+            // The earlier updates of a key to which the row has since moved are those of another row.
+            let unseen_arrival =
+                merged.iter().find(|it| it.get_former_key().is_some() && !view(&it.stamp));
             for &column in &cells.columns {
                 let cell = history.select_target(table, Some(column));
-                let differs = |it| cell.is_effective(it, view) != cell.is_effective(it, is_merged);
+                let differs = |it: &DecodedWrite| match unseen_arrival {
+                    Some(arrival) => {
+                        cell.is_effective(it, is_merged) && !arrival.stamp.includes(&it.stamp)
+                    }
+                    None => cell.is_effective(it, view) != cell.is_effective(it, is_merged),
+                };
                 if cell.list_writes().any(differs) {
                     return Ok(false);
                 }
             }
-            let key = history.select_target(table, None);
-            let (seen, merged) = (key.list_newest(view), key.list_newest(is_merged));
             if !seen.is_empty()
                 && seen.iter().all(|it| merged.iter().any(|head| head.stamp == it.stamp))
             {

@@ -563,6 +563,7 @@ impl ReferenceCheck<'_> {
         let is_same = match &seen {
             Some(seen) => {
                 paths.is_same_row(parent.version, [&seen.row, &parent.row], origins, &view)?
+                    || paths.has_yielded_to_equal_insert(self.parent, [seen, parent], &view)?
             }
             None => paths.is_unchanged(parent.clone(), &view)?,
         };

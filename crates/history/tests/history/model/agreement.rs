@@ -1,6 +1,6 @@
 //! Compares what the engine has recorded or refused with the oracle.
 
-use anabranch_history::{Commit, Conflict, ConflictKind, TableWrites};
+use anabranch_history::{Commit, Conflict, ConflictKind, TableWrite, Writes};
 use anabranch_table::RowId;
 
 use super::migration::Migration;
@@ -76,20 +76,25 @@ impl World {
             return Some("a reference that a migration computes");
         }
         let log = &self.oracle.log;
-        let is_reused_late = |(key, writes): (&Target, &Vec<usize>)| {
-            let mut writes = writes.iter().map(|&write| &log.writes[write]);
-            let is_named = |version, row: &RowId| {
-                get_version_index(version) == key.version
-                    && self.translators[key.version].convert_address(key.address) == *row
-            };
-            key.version < get_version_index(conflict.version)
-                && writes.any(|it| {
-                    commits.contains(it.commit) && it.kind == Kind::Insert && it.history.len() > 1
-                })
-                && conflict.causes.iter().any(|cause| is_named(cause.version, &cause.row))
+        let is_named = |key: Target, version, row: &RowId| {
+            get_version_index(version) == key.version
+                && self.translators[key.version].convert_address(key.address) == *row
+        };
+        let deletes = log.writes.iter().filter(|it| {
+            it.kind == Kind::Delete && is_named(it.target, conflict.version, &conflict.rows[0])
+        });
+        let sources =
+            Vec::from_iter(deletes.flat_map(|it| &it.seen_base_row).flat_map(|it| &it.path));
+        let is_reusing_source = |write: &Write| {
+            commits.contains(write.commit)
+                && write.kind == Kind::Insert
+                && write.history.len() > 1
+                && write.target.version < get_version_index(conflict.version)
+                && (sources.contains(&&write.target)
+                    || conflict.causes.iter().any(|it| is_named(write.target, it.version, &it.row)))
         };
         if matches!(conflict.kind, ConflictKind::Existence | ConflictKind::Moved)
-            && log.write_index.iter().any(is_reused_late)
+            && log.writes.iter().any(is_reusing_source)
         {
             return Some("a source whose key an older version has reused");
         }

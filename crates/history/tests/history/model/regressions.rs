@@ -37,4 +37,8 @@ super::pin_histories! {
         HOSTILE 8102 [8, 21, 31, 40, 41];
     later_maximum_stands_after_an_earlier_one_returns:
         RESOLUTIONS 19793 [11, 23, 25, 32];
+    bulk_swap_ignores_an_update_of_the_former_row_of_a_key:
+        HOSTILE 8199 [1, 3, 20];
+    delete_merges_with_deletes_at_two_older_versions:
+        HOSTILE 30866 [0, 4, 5, 18, 19, 21, 24, 26, 40];
 }

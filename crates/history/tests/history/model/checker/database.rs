@@ -165,7 +165,7 @@ impl Database {
         }
     }
 
-    /// Adds the row of `effect`. It joins the rows of those `peers` that are concurrent, which must be equal.
+    /// Adds the row of `effect`. It joins the rows of those `peers` that are concurrent and equal.
     fn apply_insert(&mut self, table: &Table, effect: &Rc<Effect>, peers: &Effects) {
         let mut row = TokenRow {
             table: table.name,
@@ -178,17 +178,20 @@ impl Database {
             peers.iter().filter(|peer| !table.keeps_duplicates && effect.is_concurrent(peer))
         {
             let Some(index) = self.find_row(&peer.tokens) else { continue };
+            let is_equal = |(column, cell): (&Name, &Cell)| {
+                table.get_rule(column).is_some()
+                    || self.is_equal(cell, &self.rows[index].cells[column])
+            };
+            if !row.cells.iter().all(is_equal) {
+                continue;
+            }
             let other = self.rows.remove(index);
             for (column, cell) in &mut row.cells {
                 let integers = || (cell.get_integer(), other.cells[column].get_integer());
                 match table.get_rule(column) {
                     Some(Rule::Sum) => *cell = Cell::Plain(Some(integers().0 + integers().1)),
                     Some(Rule::Max) => *cell = Cell::Plain(Some(integers().0.max(integers().1))),
-                    None => assert!(
-                        self.is_equal(cell, &other.cells[column]),
-                        "two concurrent inserts of {:?} have different cells",
-                        effect.targets
-                    ),
+                    None => {}
                 }
             }
             row.tokens.extend(other.tokens);

@@ -142,18 +142,23 @@ impl Log {
         is_equal && !table.keeps_duplicates && self.have_same_parents(insert, other)
     }
 
-    /// Returns whether two concurrent structural writes are deletes of one row, or equal inserts.
+    /// Returns whether two concurrent structural writes are deletes that follow no unshared key change, or
+    /// equal inserts.
     fn are_compatible(&self, first: usize, second: usize) -> bool {
         let (left, right) = (&self.writes[first], &self.writes[second]);
         let differences = &left.history ^ &right.history;
         (left.kind, left.target) == (right.kind, right.target)
             && !left.is_key_change()
             && !right.is_key_change()
-            && (left.kind == Kind::Delete
-                || (left.seen_row.is_none()
-                    && right.seen_row.is_none()
-                    && self.is_equal_insert(first, &right.values, second)))
-            && differences == [first, second].into()
+            && match left.kind {
+                Kind::Delete => differences.iter().all(|&it| !self.writes[it].is_key_change()),
+                _ => {
+                    left.seen_row.is_none()
+                        && right.seen_row.is_none()
+                        && self.is_equal_insert(first, &right.values, second)
+                        && differences == [first, second].into()
+                }
+            }
             && left.seen_base_row.is_some() == right.seen_base_row.is_some()
     }
 

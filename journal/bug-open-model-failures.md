@@ -10,7 +10,6 @@ inferred the causes from them.
 | History in `model/tokens/open_bugs` | Failure |
 |---|---|
 | `concurrent_cascades_cannot_be_reverted` | Two clones update a row and then delete it by different cascades. None of the four commits can be reverted |
-| `ours_is_refused_for_reference_to_reused_key` | `ours` is refused for a new child whose parent a late commit has moved, after another row has taken the key |
 
 | Seed of the command model | Failure |
 |---|---|

@@ -1,11 +1,11 @@
 //! Compares what the engine has recorded or refused with the oracle.
 
-use anabranch_history::{Commit, Conflict, ConflictKind, TableWrite, Writes};
+use anabranch_history::{Commit, Conflict, ConflictKind, TableWrites};
 use anabranch_table::RowId;
 
 use super::migration::Migration;
 use super::restores::list_labels;
-use super::rules::log::{CommitSet, Kind, Target, Writes};
+use super::rules::log::{CommitSet, Kind, Target, Write, Writes};
 use super::translation::{Translator, get_version_index};
 use super::world::World;
 

@@ -51,6 +51,8 @@ pub enum ErrorCode {
     NotCached,
     /// The remote no longer has the state that a lazy clone reads. A pull replaces it.
     RootExpired,
+    /// A script for the remote did not change the expected number of rows, and had no effect.
+    RowCountMismatch,
 }
 
 impl ErrorCode {
@@ -77,6 +79,7 @@ impl ErrorCode {
             Self::Io => "io",
             Self::Internal => "internal",
             Self::InDoubt => "in_doubt",
+            Self::RowCountMismatch => "row_count_mismatch",
             Self::NotCached => "not_cached",
             Self::RootExpired => "root_expired",
         }
@@ -86,7 +89,7 @@ impl ErrorCode {
     pub fn get_exit_status(self) -> u8 {
         match self {
             Self::Usage => 2,
-            Self::Conflict => 3,
+            Self::Conflict | Self::RowCountMismatch => 3,
             Self::SchemaVersion => 4,
             Self::Unavailable | Self::NotCached => 5,
             Self::InDoubt => 6,

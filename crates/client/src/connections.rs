@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use crate::remote::{
     RemoteBranch, create_identity, create_unknown_remote_error, open_client, read_leader_hint,
 };
+use crate::requests::ScriptQueue;
 use crate::storage::{BranchState, CloneState, Stores, Upstream, Workspace};
 use crate::{Error, Options, Result};
 
@@ -21,15 +22,20 @@ pub(crate) struct ConnectionCache {
     options: Arc<Options>,
     /// By URL.
     clients: Arc<Mutex<HashMap<String, Arc<RemoteClient>>>>,
+    script_queue: Arc<ScriptQueue>,
 }
 
 impl ConnectionCache {
     pub fn new(options: Arc<Options>) -> Self {
-        Self { options, clients: Arc::default() }
+        Self { options, clients: Arc::default(), script_queue: Arc::default() }
     }
 
     pub fn get_options(&self) -> &Arc<Options> {
         &self.options
+    }
+
+    pub fn get_script_queue(&self) -> &ScriptQueue {
+        &self.script_queue
     }
 
     pub fn insert_client(&self, client: Arc<RemoteClient>) {

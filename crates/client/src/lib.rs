@@ -35,6 +35,7 @@ mod pending;
 mod remote;
 mod report_json;
 mod repository;
+mod requests;
 mod revisions;
 mod sql;
 mod status;
@@ -64,10 +65,11 @@ pub use merging::{
 pub use options::{ClientFactory, GarbageCollector, Options};
 pub use remote::DEFAULT_REMOTE;
 pub use repository::Repository;
+pub use requests::SettledScript;
 pub use revisions::{BranchInfo, CommitInfo, ResetMode, RevertReport, RowDifference, RowRevision};
 pub use sql::{
     CommitMode, Connection, JsonCell, JsonRow, ScriptOptions, ScriptReport, TransactionStatus,
-    has_side_effects, is_connection_setting,
+    has_side_effects, is_connection_setting, make_names_distinct,
 };
 pub use status::Status;
 pub use sync::{CloneRequest, PushOptions, SyncReport, UpgradeMode};

@@ -4,8 +4,8 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 
 use crate::{
-    AcceptedLoss, JsonRow, ListedWrite, MergeReport, MigrateReport, ResolveReport, SyncReport,
-    WriteListing,
+    AcceptedLoss, JsonRow, ListedWrite, MergeReport, MigrateReport, ResolveReport, ResultSet,
+    SettledScript, SyncReport, WriteListing, make_names_distinct,
 };
 
 impl WriteListing {
@@ -54,10 +54,34 @@ impl SyncReport {
         if !self.dropped_rows.is_empty() {
             report["dropped_rows"] = json!(self.dropped_rows);
         }
+        if !self.settled_scripts.is_empty() {
+            report["settled_scripts"] =
+                self.settled_scripts.iter().map(SettledScript::to_json).collect();
+        }
         if let Some(branch) = &self.recovery_branch {
             report["recovery_branch"] = json!(branch);
         }
         self.writes.add_to_json(report)
+    }
+}
+
+impl SettledScript {
+    /// Returns the script's message, and the fields that `anabranch sql --json` has for it.
+    pub fn to_json(&self) -> Value {
+        if let Some((code, message)) = &self.error {
+            return json!({"message": self.message, "error": {"code": code.as_str(), "message": message}});
+        }
+        let ResultSet { columns, rows } = self.results.last().cloned().unwrap_or_default();
+        let names = make_names_distinct(columns.iter().map(|column| column.name.as_str()));
+        let convert_row =
+            |row| json!(JsonRow(&names.iter().cloned().zip::<crate::Row>(row).collect()));
+        json!({
+            "message": self.message,
+            "columns": names,
+            "rows": rows.into_iter().map(convert_row).collect_vec(),
+            "changed_row_count": self.changed_row_count,
+            "commit": self.commit.map(|id| id.to_string()),
+        })
     }
 }
 

@@ -36,6 +36,8 @@ pub struct Status<H = RootHash> {
     pub remote_schema_version: Option<SchemaVersion>,
     /// A claim whose outcome the next sync settles.
     pub claim_in_doubt: Option<CommitId>,
+    /// Whether a request for the remote to run scripts is running or in doubt.
+    pub has_request_in_doubt: bool,
     /// The version of a migration that is running or was interrupted.
     pub migrating_to: Option<SchemaVersion>,
     /// The shared store, if the clone uses one.
@@ -81,6 +83,7 @@ pub(crate) fn build_status<H>(workspace: &Workspace, root_hash: H) -> Result<Sta
             .as_ref()
             .map(|_| state.branch.progress.upstream_version),
         claim_in_doubt,
+        has_request_in_doubt: workspace.state.request_in_doubt.is_some(),
         migrating_to: state.migration.as_ref().map(|marker| marker.version),
         store_directory: state.store_directory.clone(),
         is_lazy: state.mode.is_lazy,

@@ -36,6 +36,7 @@ mod record;
 mod replay;
 mod reproduction;
 pub mod resolve;
+mod series;
 mod stamp;
 mod target;
 mod timeline;
@@ -65,6 +66,7 @@ pub use operation::{INEXACT_OPERATION_INDEX, MAX_LINKED_COUNT, Operation};
 pub use push::{BatchOutcome, Push, PushResult};
 pub use record::{BULK_ROW_COUNT, WRITE_OVERHEAD};
 pub use resolve::{ConflictOrigin, Side, compute_copy_identity};
+pub use series::CommitSeries;
 pub use stamp::Ancestors;
 pub use target::{WriteId, WriteTarget};
 pub use timeline::{

@@ -68,6 +68,7 @@ pub(crate) mod sqlstate {
     pub const INVALID_TEXT_REPRESENTATION: &str = "22P02";
     pub const IO_ERROR: &str = "58030";
     pub const MERGE_CONFLICT: &str = "VC002";
+    pub const NO_DATA_FOUND: &str = "P0002";
     pub const NOT_NULL_VIOLATION: &str = "23502";
     pub const OBJECT_NOT_IN_PREREQUISITE_STATE: &str = "55000";
     pub const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
@@ -227,6 +228,7 @@ fn get_sqlstate(error: &ClientError) -> &'static str {
         (_, ErrorCode::UnsupportedFormat) => FEATURE_NOT_SUPPORTED,
         // Not 40003, because drivers retry the errors of class 40.
         (_, ErrorCode::InDoubt) => TRANSACTION_RESOLUTION_UNKNOWN,
+        (_, ErrorCode::RowCountMismatch) => NO_DATA_FOUND,
         (_, ErrorCode::Io) => IO_ERROR,
         (_, ErrorCode::Internal) => INTERNAL_ERROR,
     }

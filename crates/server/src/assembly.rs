@@ -29,6 +29,7 @@ use crate::pipeline::{JobQueue, Pipeline, PushMerger, RoundRunner};
 use crate::push::PushScheduler;
 use crate::relay::RelayTarget;
 use crate::roots::{RootBuilder, RootRetainer};
+use crate::scripts::ScriptRunner;
 use crate::service::{
     BranchHandler, ClientService, DownloadHandler, FeedHandler, Handlers, LazyHandler, PageReader,
     SyncHandler, UpgradeHandler, UploadHandler,
@@ -197,6 +198,7 @@ impl Components {
             merge_threads: self.merge_threads.clone(),
             builds: self.builds.clone(),
             runtime: Handle::current(),
+            scripts: ScriptRunner::new(&self.storage.history).into(),
             queue,
             merger,
         }

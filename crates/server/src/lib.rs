@@ -47,6 +47,7 @@ mod relay;
 mod response;
 mod restrictions;
 mod roots;
+mod scripts;
 mod service;
 mod state;
 mod state_store;

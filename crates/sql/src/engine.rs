@@ -118,6 +118,8 @@ impl Engine {
         let scope = self.create_scope(&transaction.snapshot, transaction.get_start_time());
         let session = Session::open(&mut self.session, &self.options, &transaction.snapshot)?;
         let _scope = session.connection.enter_scope(scope);
+        // An earlier statement that exceeded its budget has lowered the limits.
+        drop(session.connection.enter_budget()?);
         let plan = session.get_plan(
             &transaction.snapshot,
             statement,
@@ -130,11 +132,12 @@ impl Engine {
                 actual: parameters.len(),
             });
         }
-        if let (PlanAction::Query(query), false) = (&plan.action, transaction.has_local_rows) {
+        if !transaction.has_local_rows {
             let schema = &transaction.snapshot.schema;
-            let mut tables = query.info.reads.keys().filter_map(|id| schema.get_table(*id));
+            let mut tables = plan.action.list_tables().filter_map(|id| schema.get_table(id));
             tables.try_for_each(|table| require_synced_table(table))?;
         }
+        let _budget = session.connection.enter_budget()?;
         let mut fork_reads = None;
         if let PlanAction::Dml(_) = plan.action {
             transaction.collect_fork_reads();
@@ -213,7 +216,8 @@ pub fn require_synced_table(table: &TableSchema) -> Result<(), SqlError> {
     if !table.is_local {
         return Ok(());
     }
-    Err(SqlError::Invalid(format!("{} is a local table, so no revision has its rows", table.name)))
+    let owner = if crate::metered::is_metered() { "remote" } else { "revision" };
+    Err(SqlError::Invalid(format!("{} is a local table, so no {owner} has its rows", table.name)))
 }
 
 /// Refuses a value that no column can hold, for which SQLite would get another one.

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | Split and classify a script | [`parse_statements`] |
 //! | Run a user's statement | [`Engine`], [`Transaction`] |
+//! | Run a client's script on a server | [`ScriptEngine`] |
 //! | Run a migration's query | [`DeterministicEngine`] |
 //! | Evaluate defaults and CHECK constraints | [`evaluate_constant`], [`find_check_violations`] |
 //! | Parse other statements | [`tokenize`], [`TokenReader`] |
@@ -18,6 +19,7 @@ mod error;
 mod evaluator;
 mod extension;
 pub mod limits;
+mod metered;
 mod operation_log;
 mod optimizer;
 mod range_set;
@@ -45,6 +47,7 @@ pub use evaluator::{
     find_check_violations,
 };
 pub use extension::{ExternalFunction, ExternalRows, ExternalTable, UsedColumns};
+pub use metered::{Script, ScriptEngine, ScriptFailure, ScriptOutput, ScriptStatement};
 pub use operation_log::{LinkedCells, OperationLog, OperationRecorder, RowSource};
 pub use range_set::{MAX_RANGE_COUNT, RangeSet};
 pub use read_log::{ReadColumns, ReadLog};

@@ -1,11 +1,12 @@
 //! What a statement returns.
 
 use anabranch_table::{ColumnType, Row, Value};
+use serde::{Deserialize, Serialize};
 
 use crate::SqlError;
 
 /// A column of a result.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultColumn {
     /// The alias, the column name or the text of the expression.
     pub name: String,
@@ -27,12 +28,20 @@ pub trait RowSink {
 }
 
 /// A sink that keeps the last result in memory.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultSet {
     /// The columns.
     pub columns: Vec<ResultColumn>,
     /// The rows.
     pub rows: Vec<Row>,
+}
+
+impl ResultSet {
+    /// Passes this result to `sink`.
+    pub fn write_to(&self, sink: &mut dyn RowSink) -> Result<(), SqlError> {
+        sink.begin(&self.columns)?;
+        self.rows.iter().try_for_each(|row| sink.push_row(row))
+    }
 }
 
 impl RowSink for ResultSet {

@@ -41,6 +41,15 @@ pub(crate) enum PlanAction {
 }
 
 impl PlanAction {
+    /// Returns the tables that the statement reads or names as its target.
+    pub(crate) fn list_tables(&self) -> impl Iterator<Item = TableId> {
+        let dml = if let Self::Dml(plan) = self { Some(plan) } else { None };
+        let returning = dml.and_then(|plan| plan.returning.as_ref());
+        let reads = [self.get_query()].into_iter().chain(returning).map(|query| &query.info.reads);
+        let reads = reads.chain(dml.map(|plan| &plan.read_columns));
+        reads.flat_map(|reads| reads.keys().copied()).chain(dml.map(|plan| plan.table.id))
+    }
+
     /// Returns the query that reads the tables.
     fn get_query(&self) -> &Query {
         match self {

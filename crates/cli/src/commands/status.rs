@@ -33,6 +33,11 @@ pub fn run(_: Arguments, context: &mut Context) -> Result<()> {
     if status.unpushed_commit_count > 0 {
         output.print_line(format_count(status.unpushed_commit_count, "unpushed commit"))?;
     }
+    if status.has_request_in_doubt {
+        output.print_line(
+            "A script for the remote is in doubt; `anabranch sync` prints its outcome",
+        )?;
+    }
     if let Some(id) = status.claim_in_doubt {
         output.print_line(format_args!("The claim {id:.12} is in doubt"))?;
         output.print_hint("run `anabranch sync` to settle it")?;
@@ -109,6 +114,7 @@ fn convert_fields<H>(
         "unpushed_commit_count": status.unpushed_commit_count,
         "conflict_count": status.conflict_count,
         "remote_schema_version": status.remote_schema_version,
+        "request_in_doubt": status.has_request_in_doubt,
         "claim_in_doubt": status.claim_in_doubt.map(|id| id.to_string()),
         "migrating_to": status.migrating_to,
     })

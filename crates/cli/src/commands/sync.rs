@@ -1,10 +1,12 @@
 //! `sync`: pushes, then pulls. The other commands that exchange commits share its report.
 
-use anabranch_client::SyncReport;
+use anabranch_client::{SettledScript, SyncReport};
+use itertools::Itertools;
 
 use super::merge::ConflictHandling;
 use super::migrate::print_migration_summary;
 use super::resolve::print_writes;
+use super::sql::print_result_tables;
 use crate::context::Context;
 use crate::error::Result;
 use crate::output::Output;
@@ -56,6 +58,9 @@ pub fn print_sync_report(report: &SyncReport, output: &mut Output) -> Result<()>
 pub fn print_report(report: &SyncReport, summary: &str, output: &mut Output) -> Result<()> {
     output.print_json(report.to_json())?;
     output.print_line(summary)?;
+    for script in report.settled_scripts.iter().filter(|_| !output.is_json()).collect_vec() {
+        print_settled_script(script, output)?;
+    }
     if report.resolved_conflict_count > 0 {
         let conflicts = format_count(report.resolved_conflict_count, "conflict");
         output.print_line(format_args!("Resolved {conflicts}"))?;
@@ -85,4 +90,14 @@ pub fn print_report(report: &SyncReport, summary: &str, output: &mut Output) -> 
         output.print_line("Uncommitted changes were kept and not pushed")?;
     }
     Ok(())
+}
+
+fn print_settled_script(script: &SettledScript, output: &mut Output) -> Result<()> {
+    let outcome = match (&script.error, script.commit) {
+        (Some((code, message)), _) => format!("failed with {code}: {message}"),
+        (None, Some(id)) => format!("was committed as {id:.12}"),
+        (None, None) => "changed no row".to_owned(),
+    };
+    output.print_line(format_args!("The script {:?} {outcome}", script.message))?;
+    print_result_tables(output, &script.results)
 }

@@ -3,10 +3,12 @@
 use std::str::FromStr;
 
 use anabranch_base::ErrorCode;
-use anabranch_sql::Statement;
+use anabranch_sql::{Outcome, RowSink, Statement};
+use anabranch_table::Value;
 
-use super::Connection;
+use super::connection::is_write;
 use super::transaction::OpenTransaction;
+use super::{Connection, ScriptOptions};
 use crate::commit::{check_message_length, commit_workspace};
 use crate::commit_factory::CommitFactory;
 use crate::sync::{pull_branch, sync_transaction};
@@ -29,10 +31,13 @@ pub enum CommitMode {
     Sync,
     /// It is a claim. A lost or stale one fails with [`Error::Serialization`] after a pull.
     Claim,
+    /// Each statement that writes runs as with [`Connection::execute_on_remote`]. One inside a
+    /// transaction or a script is refused.
+    Remote,
 }
 
 impl CommitMode {
-    const ALL: [Self; 3] = [Self::Manual, Self::Sync, Self::Claim];
+    const ALL: [Self; 4] = [Self::Manual, Self::Sync, Self::Claim, Self::Remote];
 
     /// Returns the value of the setting `commit_mode`.
     pub fn as_str(self) -> &'static str {
@@ -40,6 +45,7 @@ impl CommitMode {
             Self::Manual => "manual",
             Self::Sync => "sync",
             Self::Claim => "claim",
+            Self::Remote => "remote",
         }
     }
 }
@@ -68,9 +74,16 @@ pub(super) struct CommitSettings {
 
 impl CommitSettings {
     /// Must precede each statement that writes in the open transaction.
-    pub fn record_write(&mut self, statement: &Statement) {
-        let format_message = || format!("{:.MAX_DEFAULT_MESSAGE_LENGTH$}", statement.text());
-        self.default_message.get_or_insert_with(format_message);
+    pub fn record_write(&mut self, statement: &Statement) -> Result<()> {
+        if self.mode == CommitMode::Remote {
+            return Err(Error::refuse_with_hint(
+                ErrorCode::Usage,
+                format!("with {MODE_SETTING} = remote, a write cannot be a part of a transaction"),
+                "send the statement by itself, without BEGIN; a driver needs its autocommit mode",
+            ));
+        }
+        self.default_message.get_or_insert_with(|| format_default_message(statement));
+        Ok(())
     }
 
     /// Ends the open transaction, and returns its message if it has written.
@@ -78,6 +91,10 @@ impl CommitSettings {
         let default = self.default_message.take()?;
         Some(if self.message.is_empty() { default } else { self.message.clone() })
     }
+}
+
+fn format_default_message(statement: &Statement) -> String {
+    format!("{:.MAX_DEFAULT_MESSAGE_LENGTH$}", statement.text())
 }
 
 impl Connection {
@@ -113,6 +130,26 @@ impl Connection {
         check_message_length(message)?;
         self.commit_settings.message = message.to_owned();
         Ok(())
+    }
+
+    /// Returns whether the remote runs `statement`, if no transaction is open.
+    pub fn is_remote_write(&self, statement: &Statement) -> bool {
+        self.commit_settings.mode == CommitMode::Remote && is_write(statement)
+    }
+
+    pub(super) fn run_remote_statement(
+        &mut self,
+        statement: &Statement,
+        parameters: &[Value],
+        sink: &mut dyn RowSink,
+    ) -> Result<Outcome> {
+        let message = match self.get_commit_message() {
+            "" => format_default_message(statement),
+            message => message.to_owned(),
+        };
+        let options = ScriptOptions { parameters, ..ScriptOptions::default() };
+        let report = self.run_on_remote(std::slice::from_ref(statement), &message, &options, sink);
+        Ok(Outcome { changed_row_count: report.map_err(forbid_retry)?.changed_row_count })
     }
 
     /// Stores `transaction` as the commit mode says. It has a `message` if it has written.

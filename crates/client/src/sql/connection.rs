@@ -50,7 +50,7 @@ pub struct Connection {
     /// The branch that its statements require, if they require one.
     pub(super) branch_name: Option<String>,
     /// Whether the next script decides `version` and `branch_name`.
-    is_version_deferred: bool,
+    pub(super) is_version_deferred: bool,
     /// The rows of a connection to a fixed revision, and an unsaved workspace whose head it is.
     revision_rows: Option<(Snapshot, Arc<Workspace>)>,
     pub(super) transaction: Option<OpenTransaction>,
@@ -351,6 +351,9 @@ impl Connection {
                 Err(SqlError::Invalid("a savepoint needs a transaction; run BEGIN first".into())
                     .into())
             }
+            _ if self.is_remote_write(statement) => {
+                self.run_remote_statement(statement, parameters, sink)
+            }
             _ => {
                 let run = |connection: &mut Self, transaction, sink: &mut dyn RowSink| {
                     connection.transaction = Some(transaction);
@@ -489,7 +492,7 @@ impl Connection {
         }
         if is_write(statement) {
             self.require_writable()?;
-            self.commit_settings.record_write(statement);
+            self.commit_settings.record_write(statement)?;
         }
         match (statement.kind(), &mut self.transaction) {
             (StatementKind::Set { name, value }, _) => self.set_setting(name, value)?,
@@ -593,7 +596,7 @@ fn require_version(
 }
 
 /// Checks that `workspace` is on the branch `expected`, if there is one.
-fn require_branch(workspace: &Workspace, expected: Option<&str>) -> Result<()> {
+pub(crate) fn require_branch(workspace: &Workspace, expected: Option<&str>) -> Result<()> {
     let current = &workspace.state.branch_name;
     match expected {
         Some(expected) if expected != current => Err(Error::refuse_with_hint(

@@ -1,5 +1,7 @@
 //! How values and rows are spelled in JSON.
 
+use std::collections::HashSet;
+
 use serde::{Serialize, Serializer};
 
 use crate::{NamedRow, Value};
@@ -33,4 +35,18 @@ impl Serialize for JsonCell<'_> {
 /// Returns `document` as an SQL value.
 pub(super) fn convert_json(document: serde_json::Value) -> Value {
     if document.is_null() { Value::Null } else { Value::Json(document.to_string()) }
+}
+
+/// Appends `:1`, `:2` and so on to repeated names, so that no cell is lost from an object.
+pub fn make_names_distinct<'a>(names: impl Iterator<Item = &'a str>) -> Vec<String> {
+    let mut used_names = HashSet::new();
+    let make_distinct = |name: &str| {
+        let (mut candidate, mut suffix) = (name.to_owned(), 0);
+        while !used_names.insert(candidate.clone()) {
+            suffix += 1;
+            candidate = format!("{name}:{suffix}");
+        }
+        candidate
+    };
+    names.map(make_distinct).collect()
 }

@@ -11,6 +11,7 @@ mod json;
 mod moved_rows;
 mod parameters;
 mod procedures;
+mod remote_script;
 mod running_claim;
 mod script;
 mod system_tables;
@@ -18,8 +19,8 @@ mod transaction;
 
 pub use commit_mode::CommitMode;
 pub use connection::{Connection, TransactionStatus, is_connection_setting};
-pub(crate) use connection::{connect_sql, connect_sql_at};
-pub use json::{JsonCell, JsonRow};
+pub(crate) use connection::{connect_sql, connect_sql_at, require_branch};
+pub use json::{JsonCell, JsonRow, make_names_distinct};
 pub use procedures::has_side_effects;
 pub use script::{ScriptOptions, ScriptReport};
 pub(crate) use transaction::{OpenTransaction, edit_rows, find_first_violation};

@@ -31,6 +31,10 @@ pub struct ScriptOptions<'a> {
     /// if another commit took a row that it matched. If only its other reads are stale, the clone
     /// pulls and the script runs again. The working set must be clean.
     pub is_claim: bool,
+    /// Makes the remote's leader run the script on its newest rows, within a small budget of work, and
+    /// commit it. The clone must be clean and at the remote's version. It pushes its commits first,
+    /// and pulls the new one. A wrong `expected_row_count` has the code `RowCountMismatch`.
+    pub is_on_remote: bool,
     /// Discards everything unless the first statement that writes changes this many rows.
     pub expected_row_count: Option<u64>,
     /// The values of `$1`, `$2` and so on, in every statement.
@@ -47,7 +51,7 @@ pub struct ScriptReport {
     pub changed_row_count: u64,
     /// The commit, if one was asked for and there was something to commit.
     pub commit: Option<CommitId>,
-    /// The push of a claim.
+    /// The push of a claim, or the exchange of a script that the remote ran.
     pub push: Option<SyncReport>,
     /// How often the script ran again because its claim was stale.
     pub rerun_count: u32,
@@ -83,6 +87,13 @@ impl Connection {
         require_finished_transactions(&statements)?;
         require_used_parameters(&statements, options.parameters)?;
         self.get_interrupt_handle().begin_statement()?;
+        if options.is_on_remote {
+            let Some(message) = options.commit_message.filter(|_| !options.is_claim) else {
+                let message = "a script for the remote needs a commit message, and is no claim";
+                return Err(Error::refuse(ErrorCode::Usage, message));
+            };
+            return self.run_on_remote(&statements, message, &options, sink);
+        }
         if options.is_claim && options.commit_message.is_none() {
             return Err(Error::refuse(ErrorCode::Usage, "a claim needs a commit message"));
         }
@@ -187,7 +198,7 @@ impl Connection {
             require_current_savepoint(statement.kind(), &savepoints)?;
             match (statement.kind(), &mut self.transaction) {
                 (StatementKind::Ddl, _) => {
-                    self.commit_settings.record_write(statement);
+                    self.commit_settings.record_write(statement)?;
                     self.run_ddl(&group.iter().map(Statement::text).join(";\n"))?
                 }
                 (StatementKind::Begin { .. } | StatementKind::Commit, Some(transaction)) => {

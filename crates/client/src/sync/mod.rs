@@ -26,6 +26,7 @@ mod push;
 mod remote_upgrade;
 mod report;
 mod round_trip;
+mod scripts;
 mod sent_commits;
 mod upstream;
 
@@ -45,6 +46,8 @@ pub use self::push::PushOptions;
 use self::push::{PushResult, push_commits};
 pub use self::remote_upgrade::UpgradeMode;
 pub use self::report::SyncReport;
+pub(crate) use self::scripts::run_scripts;
+use self::scripts::settle_request;
 use self::upstream::{Attachment, attach_upstream};
 use crate::connections::ConnectionCache;
 use crate::merging::{MergeSource, Merging, keep_repeated_commits};
@@ -61,8 +64,8 @@ pub(crate) fn sync_branch(
     remote: Option<&str>,
     policy: ConflictPolicy,
 ) -> Result<SyncReport> {
-    run_command(Update::begin(storage)?, connections, remote, |exchange| {
-        push_and_pull(exchange, policy)
+    settle_request(Update::begin(storage)?, connections, |update| {
+        run_command(update, connections, remote, |exchange| push_and_pull(exchange, policy))
     })
 }
 
@@ -73,7 +76,18 @@ pub(crate) fn sync_script(
     branch_name: Option<&str>,
     policy: ConflictPolicy,
 ) -> Result<SyncReport> {
-    let update = Update::begin(storage)?;
+    settle_request(Update::begin(storage)?, connections, |update| {
+        sync_named_branch(update, connections, branch_name, policy)
+    })
+}
+
+/// Syncs, unless the current branch is not `branch_name`.
+fn sync_named_branch(
+    update: Update,
+    connections: &ConnectionCache,
+    branch_name: Option<&str>,
+    policy: ConflictPolicy,
+) -> Result<SyncReport> {
     let current_name = &update.state.branch_name;
     if let Some(name) = branch_name.filter(|name| name != current_name) {
         return Err(Error::refuse_with_hint(
@@ -85,13 +99,14 @@ pub(crate) fn sync_script(
     run_command(update, connections, None, |exchange| push_and_pull(exchange, policy))
 }
 
-/// Syncs after a transaction on `branch_name` that [`crate::CommitMode::Sync`] has committed.
+/// Syncs after a transaction on `branch_name` that [`crate::CommitMode::Sync`] has committed. Nobody reads
+/// the report, so it leaves a request in doubt.
 pub(crate) fn sync_transaction(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     branch_name: &str,
 ) -> Result<SyncReport> {
-    sync_script(storage, connections, Some(branch_name), ConflictPolicy::Stop)
+    sync_named_branch(Update::begin(storage)?, connections, Some(branch_name), ConflictPolicy::Stop)
 }
 
 /// Implements [`crate::Repository::push`].

@@ -6,8 +6,8 @@ use anabranch_history::CommitId;
 use anabranch_protocol::RemoteClient;
 use anabranch_table::SchemaVersion;
 
-use crate::WriteListing;
 use crate::remote::RemoteBranch;
+use crate::{SettledScript, WriteListing};
 
 /// What a push, a pull, a sync or a fetch did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,6 +30,8 @@ pub struct SyncReport {
     /// Set if a recovery found that the clone's log does not reach back to the remote's. The commits in
     /// between need another clone, and this new branch keeps the rows that the clone had.
     pub recovery_branch: Option<String>,
+    /// The scripts for the remote that were in doubt before this sync.
+    pub settled_scripts: Vec<SettledScript>,
     /// Whether the clone has uncommitted changes, which are never pushed.
     pub has_uncommitted_changes: bool,
     /// The total length of the requests.

@@ -3,6 +3,7 @@
 use anabranch_table::{Schema, TableId};
 
 use super::ViewCache;
+use crate::limits::MAX_EXPANDED_NODE_COUNT;
 use crate::{Column, TextRole, ValueType};
 
 /// The row number of a JSON table. Any declared column of this name hides it.
@@ -28,6 +29,8 @@ pub struct Catalog<'a> {
     pub role: TextRole,
     /// The views that earlier statements have resolved with an equal catalog.
     pub view_cache: Option<&'a ViewCache>,
+    /// Replaces [`MAX_EXPANDED_NODE_COUNT`].
+    pub max_expanded_node_count: usize,
 }
 
 impl<'a> Catalog<'a> {
@@ -41,6 +44,7 @@ impl<'a> Catalog<'a> {
             is_new_text: false,
             role: TextRole::Untranslated,
             view_cache: None,
+            max_expanded_node_count: MAX_EXPANDED_NODE_COUNT,
         }
     }
 

@@ -7,9 +7,7 @@ use anabranch_table::TableId;
 
 use super::Catalog;
 use super::occurrences::Occurrences;
-use crate::limits::{
-    MAX_EXPANDED_NODE_COUNT, MAX_EXPRESSION_DEPTH, MAX_NESTING_DEPTH, check_limit, run_with_stack,
-};
+use crate::limits::{MAX_EXPRESSION_DEPTH, MAX_NESTING_DEPTH, check_limit, run_with_stack};
 use crate::parser::Parsed;
 use crate::typing::Inference;
 use crate::{Column, Result, Source, ValueType};
@@ -38,7 +36,11 @@ impl<'c> Context<'c> {
             catalog,
             parameter_types,
             inference: Inference::new(parsed.parameter_count, catalog),
-            budget: Budget { written_node_count: parsed.size, ..Budget::default() },
+            budget: Budget {
+                written_node_count: parsed.size,
+                max_added_count: catalog.max_expanded_node_count,
+                ..Budget::default()
+            },
             table_columns: BTreeMap::new(),
             views: HashMap::new(),
             random_use_count: 0,
@@ -94,6 +96,8 @@ impl Size {
 pub(super) struct Budget {
     /// The number of nodes that the text accounts for.
     written_node_count: usize,
+    /// The number of nodes that expansions may add.
+    max_added_count: usize,
     /// The depths of the node that is being resolved.
     position: Size,
     /// The nodes so far, and the largest depths since the innermost measurement started.
@@ -103,7 +107,7 @@ pub(super) struct Budget {
 impl Budget {
     /// Accounts for a subtree of `size` at the current position.
     pub fn add_subtree(&mut self, size: Size) -> Result<()> {
-        let Self { written_node_count, position, used } = self;
+        let Self { written_node_count, max_added_count, position, used } = self;
         let expression_depth = position.expression_depth + size.expression_depth;
         let query_depth = position.query_depth + size.query_depth;
         used.node_count += size.node_count;
@@ -114,7 +118,7 @@ impl Budget {
         check_limit(
             "number of expressions that views, common tables and aliases expand to",
             used.node_count.saturating_sub(*written_node_count),
-            MAX_EXPANDED_NODE_COUNT,
+            *max_added_count,
         )
     }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_client::{
-    Connection, Repository, TransactionStatus, has_side_effects, is_connection_setting,
+    CommitMode, Connection, Repository, TransactionStatus, has_side_effects, is_connection_setting,
 };
 use anabranch_sql::{ResultSet, RowSink, Statement, StatementKind};
 use anabranch_table::Value;
@@ -214,7 +214,9 @@ impl<'a> Session<'a> {
                 command.get_kind(),
                 Some(StatementKind::Query | StatementKind::Dml(_) | StatementKind::Ddl)
             );
+        // The remote commits each write by itself, so the statements of a request are independent.
         if !needs_transaction
+            || self.executor.connection.get_commit_mode() == CommitMode::Remote
             || self.executor.connection.get_transaction_status() != TransactionStatus::Idle
         {
             return Ok(false);
@@ -332,6 +334,10 @@ impl<'a> Session<'a> {
         self.begin_statement(command)?;
         let commits = self.executor.connection.get_transaction_status() == TransactionStatus::Idle;
         let row_count = self.executor.execute(command, parameters, shape, &mut spool);
+        self.has_committed |= row_count.is_ok()
+            && command
+                .get_statement()
+                .is_some_and(|it| self.executor.connection.is_remote_write(it));
         // Only the spool's errors are fatal here. Its last rows are written after the commit.
         row_count.and_then(|row_count| SuspendedResult::from_spool(spool, row_count)).map_err(
             |error| {

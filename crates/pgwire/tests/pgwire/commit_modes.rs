@@ -108,3 +108,37 @@ async fn reset_restores_the_mode_of_the_connection_string() {
     assert_eq!(query_text(&client, "SET commit_mode = fast").await, "22023");
     block_in_place(|| drop(cluster));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn remote_mode_needs_no_retry_and_refuses_a_write_inside_begin() {
+    let mut cluster = start_remote();
+    let servers = [serve_new_clone(&cluster), serve_new_clone(&cluster)];
+    let (ada, bob) = (servers[0].connect().await, servers[1].connect().await);
+    for (client, expected) in [(&ada, 1), (&bob, 2)] {
+        client.batch_execute("SET commit_mode = remote").await.unwrap();
+        assert_eq!(
+            client.query_one(TAKE_ISSUE, &[&"a_"]).await.unwrap().get::<_, i64>(0),
+            expected
+        );
+    }
+    let steps = [
+        ("INSERT INTO issues VALUES (1, NULL)", "23505"),
+        ("BEGIN; DELETE FROM issues", "55000"),
+        ("ROLLBACK", ""),
+        // The remote reads the statement in the dialect of the wire.
+        (
+            r"UPDATE issues SET owner = 'b' WHERE owner LIKE 'a\_'; SELECT owner FROM issues",
+            "b, b, NULL",
+        ),
+    ];
+    assert_steps(&ada, &steps).await;
+    block_in_place(|| cluster.stop_node(0));
+    assert_eq!(get_sqlstate(ada.query(TAKE_ISSUE, &[&"ada"]).await), "08007");
+    assert_eq!(get_sqlstate(ada.query(TAKE_ISSUE, &[&"ada"]).await), "55000");
+    block_in_place(|| (cluster.start_node(0), cluster.wait_until_serving()));
+    let report = query_text(&ada, "SELECT anabranch_sync()").await;
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    assert_eq!(report["settled_scripts"][0]["rows"], serde_json::json!([{"id": 3}]));
+    assert_eq!(ada.execute(TAKE_ISSUE, &[&"ada"]).await.unwrap(), 0);
+    block_in_place(|| drop(cluster));
+}

@@ -38,7 +38,7 @@ impl RemoteClient {
         request: SyncRequest,
         source: &dyn ChunkStore,
     ) -> Result<Response<SyncReply>> {
-        let target = if request.commits.is_empty() { Target::AnyNode } else { Target::Leader };
+        let target = if request.is_write() { Target::Leader } else { Target::AnyNode };
         let trees = request.commits.iter().flat_map(|commit| commit.list_trees());
         let roots = trees.filter_map(|tree| tree.root_hash()).collect();
         let request = Request::Sync(self.create_path(branch)?, Box::new(request));

@@ -10,6 +10,7 @@ mod entries;
 mod feed;
 mod lazy;
 mod scope;
+mod script;
 mod sync;
 
 use anabranch_base::{ErrorCode, Record};
@@ -26,6 +27,7 @@ pub use self::entries::EntryBlock;
 pub use self::feed::*;
 pub use self::lazy::*;
 pub use self::scope::{Scope, TokenRestrictions};
+pub use self::script::*;
 pub use self::sync::*;
 
 /// The largest request that a node reads, in bytes.
@@ -104,7 +106,7 @@ impl Request {
     /// Returns the weakest role that may make this request.
     pub fn get_required_role(&self) -> Role {
         match self {
-            Self::Sync(_, request) if request.commits.is_empty() => Role::Read,
+            Self::Sync(_, request) if !request.is_write() => Role::Read,
             Self::GetEntries { .. }
             | Self::GetBranch { .. }
             | Self::GetChunks { .. }

@@ -10,7 +10,7 @@ use anabranch_migrate::MigrationFile;
 use anabranch_table::{ChainHash, SchemaVersion};
 use serde::{Deserialize, Serialize};
 
-use super::{EntryBlock, Root, RootRequest};
+use super::{EntryBlock, Root, RootRequest, ScriptRequest, ScriptStatus};
 
 /// The branch that every database has.
 pub const DEFAULT_BRANCH: &str = "main";
@@ -122,6 +122,15 @@ pub struct SyncRequest {
     pub receipt: Vec<u8>,
     /// The root that a lazy clone pulls. It is sent whatever the status of the push.
     pub root: Option<RootRequest>,
+    /// Scripts for the leader to run, in place of `commits`.
+    pub scripts: Option<Box<ScriptRequest>>,
+}
+
+impl SyncRequest {
+    /// Returns whether the request has commits or scripts, and so needs the leader.
+    pub fn is_write(&self) -> bool {
+        !self.commits.is_empty() || self.scripts.is_some()
+    }
 }
 
 /// Asks for the entries after one entry.
@@ -168,6 +177,8 @@ pub struct SyncReply {
     pub receipt: Vec<u8>,
     /// The answer to [`SyncRequest::root`], if the request had one, unless its version is retired.
     pub root: Option<Box<Root>>,
+    /// The answer to [`SyncRequest::scripts`], if the request had any.
+    pub script_status: Option<ScriptStatus>,
 }
 
 /// What the remote did with a push.

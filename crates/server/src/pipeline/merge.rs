@@ -76,6 +76,17 @@ impl PushMerger {
         }
     }
 
+    /// Merges `pushes`, each of which descends from the one before, and returns their statuses.
+    pub fn merge_series(
+        &self,
+        round: &mut Round,
+        path: &BranchPath,
+        pushes: &[Push],
+    ) -> Result<Vec<Result<PushStatus>>> {
+        let upgrade_id = round.state.find_active_upgrade(path).map(|upgrade| upgrade.id);
+        self.merge_into_log(round, path, upgrade_id, pushes)
+    }
+
     fn merge_into_log(
         &self,
         round: &mut Round,

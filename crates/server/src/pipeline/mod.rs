@@ -15,5 +15,5 @@ mod runner;
 pub(crate) use self::merge::PushMerger;
 pub(crate) use self::push::{PushOutcome, PushRequest, convert_result};
 pub(crate) use self::queue::{JobQueue, Pipeline};
-pub(crate) use self::round::Round;
+pub(crate) use self::round::{Reply, Round};
 pub(crate) use self::runner::RoundRunner;

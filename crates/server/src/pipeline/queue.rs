@@ -9,9 +9,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::push::{PreparationBasis, PushJob, PushOutcome, PushRequest};
-use super::round::Round;
+use super::round::{Reply, Round};
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
+use crate::scripts::{JobOutcome, ScriptJob};
 use crate::task::catch_panic;
 
 const MAX_ROUND_JOB_COUNT: usize = 512;
@@ -39,6 +40,7 @@ pub(crate) struct JobQueue {
 
 pub(super) enum Job {
     Push(Box<PushJob>),
+    Scripts(Box<ScriptJob>),
     Change(Change),
 }
 
@@ -97,9 +99,21 @@ impl Pipeline {
         basis: Option<PreparationBasis>,
         permit: OwnedSemaphorePermit,
     ) -> Result<PushOutcome> {
+        let create_job = |reply| PushJob { request, basis, reply, _permit: permit };
+        self.submit_polled_job(|reply| Job::Push(create_job(reply).into())).await
+    }
+
+    /// Runs the result of `create_job` in one round, and returns its outcome once that is committed.
+    pub async fn submit_scripts(
+        &self,
+        create_job: impl FnOnce(Reply<JobOutcome>) -> ScriptJob,
+    ) -> Result<JobOutcome> {
+        self.submit_polled_job(|reply| Job::Scripts(create_job(reply).into())).await
+    }
+
+    async fn submit_polled_job<T>(&self, create_job: impl FnOnce(Reply<T>) -> Job) -> Result<T> {
         let (reply, result) = oneshot::channel();
-        let job = Job::Push(Box::new(PushJob { request, basis, reply, _permit: permit }));
-        self.queue_job(job)?;
+        self.queue_job(create_job(reply))?;
         let _raft_polling = self.cluster.get_node().ok().and_then(|node| node.start_polling());
         let _service_polling = self.poller.start_polling();
         wait_for_result(result).await
@@ -155,6 +169,7 @@ impl Job {
     pub fn send_failure(self, failure: &Failure) {
         match self {
             Self::Push(push) => drop(push.reply.send(Err(failure.clone()))),
+            Self::Scripts(job) => drop(job.reply.send(Err(failure.clone()))),
             Self::Change(change) => change(Err(failure)),
         }
     }

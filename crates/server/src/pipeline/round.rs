@@ -10,7 +10,7 @@ use crate::state_store::StagedUpgrades;
 
 /// Releases a job's result, given the outcome of its round.
 pub(super) type Completion = Box<dyn FnOnce(&Result<(), Failure>) + Send>;
-pub(super) type Reply<T> = oneshot::Sender<Result<T, Failure>>;
+pub(crate) type Reply<T> = oneshot::Sender<Result<T, Failure>>;
 
 pub(crate) struct Round<'a> {
     pub history: &'a History,
@@ -21,7 +21,25 @@ pub(crate) struct Round<'a> {
     pub(super) completions: Vec<Completion>,
 }
 
+/// The state of a round, to which it can return.
+pub(crate) struct RoundMark {
+    state: State,
+    staged: StagedUpgrades,
+    command_count: usize,
+}
+
 impl Round<'_> {
+    pub fn create_mark(&self) -> RoundMark {
+        let (state, staged) = (self.state.clone(), self.staged.clone());
+        RoundMark { state, staged, command_count: self.commands.len() }
+    }
+
+    /// Removes the commands since `mark`. No result may have been added for them.
+    pub fn roll_back(&mut self, mark: RoundMark) {
+        (self.state, self.staged) = (mark.state, mark.staged);
+        self.commands.truncate(mark.command_count);
+    }
+
     /// Applies `command`, which must not be a switch, as a follower will.
     pub fn execute_command(&mut self, command: Command) -> Result<()> {
         let get_run = |_, _: &_, _: &_| unreachable!("the leader merges a switch itself");
@@ -38,11 +56,7 @@ impl Round<'_> {
     }
 
     /// Sends `result` once the round is committed.
-    pub(super) fn add_result<T: Send + 'static>(
-        &mut self,
-        reply: Reply<T>,
-        result: Result<T, Failure>,
-    ) {
+    pub fn add_result<T: Send + 'static>(&mut self, reply: Reply<T>, result: Result<T, Failure>) {
         self.completions.push(Box::new(|outcome| drop(reply.send(outcome.clone().and(result)))));
     }
 }

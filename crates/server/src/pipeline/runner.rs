@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anabranch_base::Record;
 use anabranch_consensus::Leadership;
 use anabranch_protocol::Failure;
+use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -14,6 +15,7 @@ use super::queue::{Job, JobQueue};
 use super::round::{Completion, Round};
 use crate::builds::Builds;
 use crate::cluster_handle::{ClusterHandle, Node};
+use crate::scripts::ScriptRunner;
 use crate::state::{Command, Proposal};
 use crate::state_store::{HeadGuard, ProposedState, StateStore};
 use crate::storage::Storage;
@@ -28,6 +30,7 @@ const LARGE_PROPOSAL_LENGTH: usize = 32 << 10;
 pub(crate) struct RoundRunner {
     pub queue: JobQueue,
     pub merger: PushMerger,
+    pub scripts: Mutex<ScriptRunner>,
     pub cluster: Arc<ClusterHandle>,
     pub storage: Arc<Storage>,
     pub states: Arc<StateStore>,
@@ -70,14 +73,16 @@ impl RoundRunner {
         if head.is_new() {
             stage_built_upgrades(&self.builds, &mut round);
         }
-        let mut pushes = Vec::new();
+        let (mut pushes, mut scripts) = (Vec::new(), Vec::new());
         for job in jobs {
             match job {
                 Job::Push(push) => pushes.push(*push),
+                Job::Scripts(job) => scripts.push(*job),
                 Job::Change(change) => change(Ok(&mut round)),
             }
         }
         self.merger.merge_pushes(&mut round, pushes);
+        self.scripts.lock().run_jobs(&self.merger, &mut round, scripts);
         self.propose_round(node, leadership, head, round);
     }
 

@@ -8,7 +8,7 @@ mod throttle;
 
 use std::sync::Arc;
 
-use anabranch_protocol::PushStatus;
+use anabranch_protocol::{PushStatus, ScriptStatus};
 use tokio::sync::Semaphore;
 
 use self::preparation::Preparer;
@@ -17,6 +17,7 @@ use crate::backlog::CheckpointBacklog;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::Result;
 use crate::pipeline::{Pipeline, PushOutcome, PushRequest};
+use crate::scripts::{ScriptCall, process_scripts};
 use crate::state::{BranchLog, State};
 use crate::state_store::StateStore;
 use crate::storage::Storage;
@@ -52,6 +53,12 @@ impl PushScheduler {
         });
         let late_commit_permits = Semaphore::new(MAX_PENDING_LATE_COMMIT_COUNT);
         Self { cluster, storage, backlog, pipeline, preparer, late_commit_permits }
+    }
+
+    /// Like [`Self::process_push`], for scripts.
+    pub async fn process_scripts(&self, state: &State, call: ScriptCall) -> Result<ScriptStatus> {
+        self.cluster.get_leadership()?;
+        process_scripts(&self.pipeline, state, call).await
     }
 
     /// Returns the status of a push, once the head that it rests on is committed. `state` is any

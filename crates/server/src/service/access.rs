@@ -9,7 +9,9 @@ use anabranch_tree::Tree;
 use super::ClientService;
 use crate::authorization::authorize_token;
 use crate::error::Result;
-use crate::restrictions::{list_foreign_commits, require_known_commits, require_scope};
+use crate::restrictions::{
+    list_foreign_commits, require_author, require_known_commits, require_scope,
+};
 use crate::state::State;
 use crate::task::run_blocking;
 
@@ -58,7 +60,9 @@ impl ClientService {
             pull: _,
             receipt: _,
             root: _,
+            scripts,
         } = request;
+        scripts.iter().try_for_each(|scripts| require_author(token, &scripts.author))?;
         let commits = list_foreign_commits(token, commits);
         if commits.is_empty() {
             return Ok(());

@@ -8,7 +8,8 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{Commit, CommitId, EntryReference, Parent, Push};
 use anabranch_protocol::{
     BranchPath, CloneId, CloneIdentity, DatabaseId, ExpectedHistory, Failure, MAX_HASH_COUNT,
-    PullRequest, PushStatus, Role, RootRequest, Settlement, SyncReply, SyncRequest, TokenHash,
+    PullRequest, PushStatus, Role, RootRequest, ScriptStatus, Settlement, SyncReply, SyncRequest,
+    TokenHash,
 };
 use anabranch_table::SchemaVersion;
 use bytes::Bytes;
@@ -24,6 +25,7 @@ use crate::metrics::Metrics;
 use crate::pipeline::{Pipeline, PushRequest, Round};
 use crate::push::PushScheduler;
 use crate::response::encode_reply;
+use crate::scripts::ScriptCall;
 use crate::state::{BranchLog, Command, State};
 use crate::state_store::StateStore;
 use crate::storage::Storage;
@@ -46,6 +48,7 @@ struct SyncScope {
     root: Option<RootRequest>,
     /// The log before the push and the IDs of its late commits, if it has any.
     earlier_log: Option<(Arc<BranchLog>, HashSet<CommitId>)>,
+    script_status: Option<ScriptStatus>,
 }
 
 pub(crate) struct SyncHandler {
@@ -76,11 +79,19 @@ impl SyncHandler {
             pull,
             receipt,
             root,
+            scripts,
         } = request;
         self.cluster.get_node()?.check_receipt(&receipt)?;
-        let mut scope =
-            SyncScope { path, database_id, required_entry, pull, root, earlier_log: None };
-        if commits.is_empty() {
+        let mut scope = SyncScope {
+            path,
+            database_id,
+            required_entry,
+            pull,
+            root,
+            earlier_log: None,
+            script_status: None,
+        };
+        if commits.is_empty() && scripts.is_none() {
             let state = self.read_pull_state(&scope).await?;
             authorize_token(&state, token_hash, Role::Read)?;
             let result = self.check_scope(&state, &scope);
@@ -104,6 +115,13 @@ impl SyncHandler {
         let clone = clone.ok_or_else(|| {
             ServerError::refuse(ErrorCode::InvalidInput, "a push must identify its clone")
         })?;
+        if let Some(request) = scripts {
+            check_limit("commits beside scripts", commits.len(), 0)?;
+            let (path, request) = (scope.path.clone(), *request);
+            let call =
+                ScriptCall { path, database_id, authorization, request, _reservation: reservation };
+            return self.handle_scripts(&state, scope, &clone, call).await;
+        }
         let token_id = Some(authorization.token.id);
         let push = Push { commits, claim_guard, token_id, prepared: None };
         let log = state.get_log(&scope.path)?;
@@ -125,6 +143,23 @@ impl SyncHandler {
             _ => self.states.get_successor(&state),
         };
         let reply = async { self.create_sync_reply(state?, scope, Some(status)).await }.await;
+        reply.map_err(|error| Failure::OutcomeUnknown(error.to_string()).into())
+    }
+
+    async fn handle_scripts(
+        self: &Arc<Self>,
+        state: &State,
+        mut scope: SyncScope,
+        clone: &CloneIdentity,
+        call: ScriptCall,
+    ) -> Result<Bytes> {
+        let is_older = call.request.version < state.get_log(&scope.path)?.branch.get_version();
+        let status = self.scheduler.process_scripts(state, call).await;
+        self.record_request(state, &scope, clone, is_older.then_some(ErrorCode::SchemaVersion));
+        scope.script_status = Some(status?);
+        self.last_seen.wait_for_registration(&scope.path.database, clone).await;
+        let state = self.states.get_successor(state);
+        let reply = async { self.create_sync_reply(state?, scope, None).await }.await;
         reply.map_err(|error| Failure::OutcomeUnknown(error.to_string()).into())
     }
 
@@ -254,6 +289,7 @@ impl SyncHandler {
                     .transpose()?,
                 receipt: handler.cluster.get_node()?.create_receipt().unwrap_or_default(),
                 root,
+                script_status: scope.script_status,
             }))
         };
         match is_cheap {

@@ -19,7 +19,10 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use super::clones::{LastSeenUpdate, LegacyCloneRecord};
 use super::tokens::{LegacyTokenRecord, convert_legacy_record};
-use super::{BranchLog, ChangeRecord, CloneRegistry, Database, PendingUpgrade, State, UpgradeId};
+use super::{
+    BranchLog, ChangeRecord, CloneRegistry, Database, PendingUpgrade, RequestRecord, State,
+    UpgradeId,
+};
 use crate::error::{Result, ServerError};
 
 /// One Raft entry. Without commands it only proves that its leader still leads.
@@ -114,6 +117,11 @@ pub(crate) enum Command {
         database: String,
         time: u64,
     },
+    /// Follows the entries that have the commits of the scripts.
+    RecordRequests {
+        path: BranchPath,
+        records: Vec<RequestRecord>,
+    },
 }
 
 /// Log entries that are serialized as their records, which the leader has encoded already.
@@ -144,7 +152,10 @@ impl Command {
     pub fn is_batchable(&self) -> bool {
         matches!(
             self,
-            Self::AppendEntries { .. } | Self::UpdateLastSeen { .. } | Self::SetPushEpoch { .. }
+            Self::AppendEntries { .. }
+                | Self::RecordRequests { .. }
+                | Self::UpdateLastSeen { .. }
+                | Self::SetPushEpoch { .. }
         )
     }
 
@@ -155,6 +166,7 @@ impl Command {
             | Self::SwitchVersion { path, .. }
             | Self::CreateBranch { path, .. }
             | Self::SetBranchId { path, .. }
+            | Self::RecordRequests { path, .. }
             | Self::DeleteBranch { path } => Some(&path.database),
             Self::RestoreDatabase { database, .. }
             | Self::SetFrozen { database, .. }
@@ -279,6 +291,10 @@ impl State {
                 self.insert_log(path, log)?;
             }
             Command::SetBranchId { path, id } => self.get_log_mut(path)?.branch_id = Some(*id),
+            Command::RecordRequests { path, records } => {
+                let log = self.get_log_mut(path)?;
+                log.requests.put_records(nodes, records, log.branch.get_tip().index)?;
+            }
             Command::DeleteBranch { path } => {
                 self.get_database_mut(&path.database)?.branches.remove(&path.branch);
                 self.set_upgrade(path, None);

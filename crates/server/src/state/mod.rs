@@ -7,6 +7,7 @@ mod changes;
 mod checkpoint;
 mod clones;
 mod command;
+mod requests;
 mod stored_database;
 mod suspension;
 mod tokens;
@@ -29,6 +30,7 @@ pub(crate) use self::changes::{ChangeLog, ChangeOutcome, ChangeRecord, Subject};
 pub(crate) use self::checkpoint::Manifest;
 pub(crate) use self::clones::{CloneRegistry, LastSeenUpdate};
 pub(crate) use self::command::{Command, EncodedEntries, Proposal};
+pub(crate) use self::requests::{RequestProgress, RequestRecord, RequestTable};
 pub(crate) use self::suspension::{DatabaseReference, replay_command};
 pub(crate) use self::tokens::Tokens;
 use crate::error::{Result, ServerError};
@@ -73,6 +75,7 @@ pub(crate) struct BranchLog {
     pub has_rebuilt_index: bool,
     /// See [`anabranch_protocol::BranchStatus::resumption_indexes`].
     pub resumption_indexes: Vec<u64>,
+    pub requests: RequestTable,
     /// Held exclusively by the one expensive push that is being prepared or merged, and shared by
     /// the pushes of late commits.
     pub preparation_lock: Arc<tokio::sync::RwLock<()>>,
@@ -108,6 +111,7 @@ impl BranchLog {
             index: stored_index.into(),
             has_rebuilt_index: false,
             resumption_indexes: Vec::new(),
+            requests: RequestTable::default(),
             preparation_lock: Arc::default(),
             switch_lock: Arc::default(),
         }
@@ -153,6 +157,7 @@ impl Database {
         for log in self.branches.values_mut().map(Arc::make_mut) {
             log.resumption_indexes.push(log.branch.get_tip().index);
             log.resumption_indexes.dedup();
+            log.requests.mark_resumption(log.branch.get_tip().index);
         }
     }
 }
@@ -280,6 +285,7 @@ impl VisitTrees for State {
         self.databases.values().for_each(|database| database.clones.visit_trees(visit));
         for log in self.list_logs() {
             log.branch.visit_trees(visit);
+            log.requests.visit_trees(visit);
             log.index.get_stored().visit_trees(visit);
         }
     }

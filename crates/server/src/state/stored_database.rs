@@ -12,7 +12,7 @@ use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::FlushedIndexes;
-use super::{BranchLog, CloneRegistry, Database};
+use super::{BranchLog, CloneRegistry, Database, RequestTable};
 use crate::error::{Result, ServerError};
 
 #[derive(Serialize, Deserialize)]
@@ -29,17 +29,18 @@ type DatabaseVersion1 = StoredDatabase<(Branch, IndexPartition)>;
 type DatabaseVersion2 = StoredDatabase<(Branch, StoredWriteIndex)>;
 
 #[derive(Serialize, Deserialize)]
-struct StoredBranch<Id = Option<BranchId>> {
+struct StoredBranch<Id = Option<BranchId>, Requests = RequestTable> {
     branch: Branch,
     index: StoredWriteIndex,
     resumption_indexes: Vec<u64>,
     id: Id,
+    requests: Requests,
 }
 
-/// Format version 1, which has no ID.
-type BranchVersion1 = StoredBranch<()>;
+/// Format version 1, which has no ID and no requests.
+type BranchVersion1 = StoredBranch<(), ()>;
 
-impl<Id> StoredBranch<Id> {
+impl<Id, Requests> StoredBranch<Id, Requests> {
     fn into_log(self) -> BranchLog {
         let resumption_indexes = self.resumption_indexes;
         BranchLog { resumption_indexes, ..BranchLog::new(self.branch, self.index) }
@@ -87,7 +88,15 @@ impl<Index: VisitTrees> VisitTrees for StoredDatabase<(Branch, Index)> {
     }
 }
 
-impl<Id> VisitTrees for StoredBranch<Id> {
+impl VisitTrees for StoredBranch {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
+        self.branch.visit_trees(visit);
+        self.index.visit_trees(visit);
+        self.requests.visit_trees(visit);
+    }
+}
+
+impl VisitTrees for BranchVersion1 {
     fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         self.branch.visit_trees(visit);
         self.index.visit_trees(visit);
@@ -126,7 +135,8 @@ impl ObjectReader<'_> {
                         .into_log());
                 }
                 let stored: StoredBranch = self.decode_object(&chunk, |_| Vec::new())?;
-                Ok(BranchLog { branch_id: stored.id, ..stored.into_log() })
+                let requests = stored.requests.clone();
+                Ok(BranchLog { branch_id: stored.id, requests, ..stored.into_log() })
             }),
         }
     }
@@ -187,7 +197,8 @@ impl Database {
             let index = log.index.flush(nodes)?;
             flushed.push((log.id, index.clone()));
             let (branch, resumption_indexes) = (log.branch.clone(), log.resumption_indexes.clone());
-            let stored = StoredBranch { branch, index, resumption_indexes, id: log.branch_id };
+            let (id, requests) = (log.branch_id, log.requests.clone());
+            let stored = StoredBranch { branch, index, resumption_indexes, id, requests };
             branches.insert(name.clone(), nodes.put_object(&stored, &[])?);
         }
         let (id, is_frozen, clones) = (self.id, self.is_frozen, self.clones.clone());

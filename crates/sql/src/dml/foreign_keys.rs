@@ -16,6 +16,7 @@ use super::plan::DmlPlan;
 use super::row_origins::{OriginId, RowOrigins, TrackedCell, find_revisited_tables, has_action};
 use super::row_writer::{RowWriter, assign_cells};
 use crate::limits::MAX_CASCADE_UPDATE_ROUNDS;
+use crate::metered::{charge_lookups, get_row_limit};
 use crate::violation::create_restrict_violation;
 use crate::{ConflictPolicy, LinkedCells, ReadLog, RowSource, SqlError};
 
@@ -269,7 +270,9 @@ impl RowWriter<'_> {
         let (start, columns) = (self.buffer.flush_table(child.id)?.clone(), &foreign_key.columns);
         for (reference, change) in changes {
             self.reads.record_lookup(child.id, columns, &change.original);
-            let mut keys = start.find_keys(nodes, child, columns, &change.original, usize::MAX)?;
+            let mut keys =
+                start.find_keys(nodes, child, columns, &change.original, get_row_limit())?;
+            charge_lookups(keys.len())?;
             let origins = &self.references.origins;
             let ids = origins.list_changed_children(child.id, position, reference);
             keys.extend(ids.into_iter().filter_map(|id| origins.get_key(id).cloned()));
@@ -304,7 +307,9 @@ impl RowWriter<'_> {
             if !start.find_keys(nodes, parent, parent_columns, &change.original, 1)?.is_empty() {
                 continue;
             }
-            for key in start.find_keys(nodes, child, columns, &change.original, usize::MAX)? {
+            let keys = start.find_keys(nodes, child, columns, &change.original, get_row_limit())?;
+            charge_lookups(keys.len())?;
+            for key in keys {
                 self.interrupt.check()?;
                 let Some(row) = self.buffer.get_row(child.id, &key)? else { continue };
                 let origins = &self.references.origins;

@@ -15,7 +15,7 @@ use crate::{ReadColumns, SqlError};
 
 pub(crate) struct DmlPlan {
     pub(super) verb: DmlVerb,
-    pub(super) table: Arc<TableSchema>,
+    pub(crate) table: Arc<TableSchema>,
     pub(super) conflict_policy: ConflictPolicy,
     /// As [`Mutation::selection`], but it yields each matched row once, and for INSERT also the
     /// defaults of the omitted columns.

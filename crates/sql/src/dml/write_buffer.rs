@@ -16,6 +16,7 @@ use anabranch_table::{
 use anabranch_tree::{BulkContext, Direction, LayeredTree, NodeStore, VisitTrees, persist_trees};
 
 use crate::SqlError;
+use crate::metered::{charge_fetched_row, charge_written_row};
 
 /// The size of the buffered rows at which they are applied.
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
@@ -69,7 +70,10 @@ impl<'a> WriteBuffer<'a> {
     pub(super) fn get_row(&self, table: TableId, key: &Key) -> Result<Option<Row>, SqlError> {
         match self.find_buffered_row(table, key) {
             Some(row) => Ok(row.clone()),
-            None => Ok(self.snapshot.get_row(self.nodes, table, key)?),
+            None => {
+                let row = self.snapshot.get_row(self.nodes, table, key)?;
+                charge_fetched_row(row.as_deref()).map(|()| row)
+            }
         }
     }
 
@@ -92,6 +96,7 @@ impl<'a> WriteBuffer<'a> {
         let tree = self.snapshot.get_rows_tree(table.id);
         let mut rows =
             BTreeMap::from_iter(list_ordinal_rows(self.nodes, table, &tree, first_uuid)?);
+        rows.values().try_for_each(|row| charge_fetched_row(Some(row)))?;
         let first_key = encode_content_key(first_uuid, 0);
         let buffered = self.tables.get(&table.id).map(|buffer| buffer.rows.range(&first_key..));
         let is_ordinal = |key: &Key| has_ordinal_of(key, first_uuid);
@@ -158,8 +163,9 @@ impl<'a> WriteBuffer<'a> {
             }
             buffer.unique_holders.extend(get_entry(&after).map(|entry| (entry, key.clone())));
         }
-        self.buffered_bytes +=
-            before.iter().chain(&after).flatten().map(Value::estimate_size).sum::<usize>();
+        let byte_count = before.iter().chain(&after).flatten().map(Value::estimate_size).sum();
+        charge_written_row(byte_count)?;
+        self.buffered_bytes += byte_count;
         buffer.rows.entry(key).or_insert((before, None)).1 = after;
         if self.buffered_bytes > MAX_BUFFERED_BYTES {
             self.flush()?;

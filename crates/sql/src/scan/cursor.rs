@@ -15,6 +15,7 @@ use rusqlite::vtab::{self, Filters, VTabCursor, sqlite3_vtab_cursor};
 
 use super::search::{Entry, Search, find_row};
 use super::table::StoredTable;
+use crate::metered::{charge_lookup, charge_read_row};
 use crate::sqlite::SqliteValue;
 use crate::{RowSelection, SqlError};
 
@@ -107,6 +108,7 @@ impl<'a> TableCursor<'a> {
                     self.searches.len() - 1
                 },
             );
+        charge_lookup(0)?;
         self.searches[index].1.start(arguments)?;
         Ok(Position::Search(index))
     }
@@ -142,7 +144,10 @@ impl<'a> TableCursor<'a> {
     fn advance(&mut self) -> Result<(), SqlError> {
         self.decoder.get_mut().is_located = false;
         self.entry = self.read_next_entry()?;
-        Ok(())
+        charge_read_row(match &self.entry {
+            Some(Entry::Row { value, .. }) => value.len(),
+            _ => 0,
+        })
     }
 
     /// Returns the primary key of `entry`.
@@ -192,6 +197,7 @@ impl<'a> TableCursor<'a> {
             Entry::Index { layout, key, is_covering: false } => {
                 if !*is_located {
                     *fetched_row = self.fetch_row(entry, *layout, key)?;
+                    charge_lookup(fetched_row.1.len())?;
                 }
                 (0, &fetched_row.0, &fetched_row.1[..])
             }

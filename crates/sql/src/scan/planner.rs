@@ -11,6 +11,7 @@ use super::key_ranges::{Operand, convert_operand};
 use super::plan::{Operator, ROW_LOOKUP_COST, Route, ScanPlan, Term, compute_cost};
 use super::table::{StoredTable, TreeLayout};
 use crate::SqlError;
+use crate::metered::with_failing_allocations;
 use crate::sqlite::Mode;
 
 /// The assumed length of an IN list.
@@ -194,7 +195,8 @@ fn collect_constraints(table: &StoredTable, info: &IndexInfo) -> Result<Vec<Cons
         }
         let literal = match (
             operator,
-            info.rhs_value(position)?.map(|raw| convert_operand(raw, column_type)),
+            with_failing_allocations(false, || info.rhs_value(position))?
+                .map(|raw| convert_operand(raw, column_type)),
         ) {
             (Operator::IsNull, _) => Some(Value::Null),
             (_, Some(Operand::Exact(value))) => Some(value),

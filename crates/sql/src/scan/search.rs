@@ -17,6 +17,7 @@ use super::read_ahead::{MAX_WORKER_COUNT, RangeReader, ReadAhead};
 use super::read_recorder::ReadRecorder;
 use super::table::{Definition, StoredTable};
 use crate::SqlError;
+use crate::metered::{charge_lookup, is_metered};
 use crate::sqlite::Mode;
 
 /// A route that reads no more rows than this costs about as much as counting the others.
@@ -155,6 +156,7 @@ impl<'a> Search<'a> {
         for range in ranges {
             let mut entries = range.open_cursor(&self.nodes, tree, Direction::Forward);
             while let Some((entry, _)) = entries.next_shared()? {
+                charge_lookup(entry.len())?;
                 let cells = decode_key_cells(&entry)?;
                 if numbers
                     .iter()
@@ -164,6 +166,7 @@ impl<'a> Search<'a> {
                         .as_ref()
                         .map_or(Ok(&*entry), |index| index.get_primary_key(&entry))?;
                     let value = self.rows.get(&self.nodes, key)?.unwrap_or_default();
+                    charge_lookup(value.len())?;
                     let row = self.table.definition.schema.decode_row(key, &value)?;
                     matches.push((entry.slice_ref(key), row));
                 }
@@ -193,6 +196,7 @@ impl<'a> Search<'a> {
             };
             let mut row_count = 0;
             for range in &ranges {
+                charge_lookup(0)?;
                 if get_cost(row_count) >= best_cost {
                     break;
                 }
@@ -245,6 +249,7 @@ impl<'a> Search<'a> {
                     recorder.record_ranges(self.route_index, &self.conditions, [range]);
                 }
                 let Some(range) = ranges.pop() else { return Ok(None) };
+                charge_lookup(0)?;
                 let (start, end) = range.get_bounds();
                 cursor.seek(start, end, route.direction);
                 *current = Some((range, *read_count + SERIAL_PART_COUNT * get_part_length(route)));
@@ -273,7 +278,8 @@ impl<'a> Search<'a> {
         let part_count = ranks.end.saturating_sub(ranks.start) / part_length;
         let core_count = BulkContext::new(&self.nodes).get_thread_count();
         let worker_count = core_count.min(MAX_WORKER_COUNT).min(part_count as usize / 2);
-        if worker_count < 2 {
+        // A budget counts only the work of its own thread.
+        if worker_count < 2 || is_metered() {
             return Ok(());
         }
         let filters = (self.conditions.iter().enumerate())

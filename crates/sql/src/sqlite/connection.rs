@@ -23,6 +23,7 @@ use super::row_table::{register_bound_rows, register_external_table};
 use super::types::{apply_type, convert_value};
 use super::{Context, Mode, Scope, SqliteValue};
 use crate::limits::{MAX_COMPUTED_VALUE_BYTES, run_with_large_stack};
+use crate::metered;
 use crate::optimizer::replace_row_count;
 use crate::scan::register_stored_table;
 use crate::{ExternalFunction, ExternalTable, QueryInfo, ResultColumn, SqlError};
@@ -118,6 +119,11 @@ impl Connection {
         let sqlite = open_sqlite(&context)?;
         let registry = FunctionRegistry { connection: &sqlite, context: &context };
         registry.register_builtin_functions(mode)?;
+        if metered::is_metered() {
+            metered::register_metered_functions(&sqlite)?;
+            // The allocator counts what sorts and temporary tables keep in memory.
+            sqlite.execute_batch("PRAGMA temp_store = MEMORY")?;
+        }
         options
             .functions
             .iter()
@@ -164,6 +170,15 @@ impl Connection {
         ScopeGuard(self.context.clone())
     }
 
+    /// Applies the limits of the thread's budget, if it has one, until the result is dropped.
+    pub(crate) fn enter_budget(&self) -> Result<Option<impl Drop>, SqlError> {
+        if !metered::is_metered() {
+            return Ok(None);
+        }
+        self.sqlite.set_limit(Limit::SQLITE_LIMIT_LENGTH, metered::MAX_VALUE_BYTES as i32)?;
+        Ok(Some(metered::watch_connection(&self.sqlite)))
+    }
+
     pub(crate) fn is_cache_full(&self) -> bool {
         let definitions = self.definitions.borrow();
         definitions.queries.len() > MAX_CACHED_QUERY_COUNT
@@ -198,7 +213,7 @@ impl Connection {
             Some(tables.rfind(|table| table.name.eq_ignore_ascii_case(name))?.list_columns())
         };
         let (schema, source_table) = (&*self.schema, self.source_table);
-        let catalog = Catalog {
+        let mut catalog = Catalog {
             source_table,
             find_external_table: Some(&find_table),
             view_cache: Some(&self.view_cache),
@@ -206,6 +221,9 @@ impl Connection {
             role,
             ..Catalog::new(schema)
         };
+        if metered::is_metered() {
+            catalog.max_expanded_node_count = metered::MAX_EXPANDED_NODE_COUNT;
+        }
         Ok(resolve_statement(&catalog, text, parameter_types)?)
     }
 
@@ -347,7 +365,8 @@ impl Connection {
     fn prepare(&self, sql: &str) -> Result<CachedStatement<'_>, SqlError> {
         let convert_error =
             |error| self.take_error().unwrap_or_else(|| SqlError::from_prepare_error(error));
-        self.sqlite.prepare_cached(sql).map_err(convert_error)
+        metered::with_failing_allocations(true, || self.sqlite.prepare_cached(sql))
+            .map_err(convert_error)
     }
 }
 
@@ -378,5 +397,6 @@ fn open_sqlite(context: &Context) -> rusqlite::Result<rusqlite::Connection> {
 fn should_stop(context: &Context) -> bool {
     let mut state = context.lock();
     let result = state.scope.limits.consume_instructions(INSTRUCTIONS_PER_CHECK.into());
+    let result = result.and(metered::charge_instructions(INSTRUCTIONS_PER_CHECK.into()));
     result.map_err(|error| state.error.get_or_insert(error)).is_err()
 }

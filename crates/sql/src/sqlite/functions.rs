@@ -17,6 +17,7 @@ use super::date_functions::{DATE_FUNCTIONS, DateEvaluator, get_text};
 use super::exact_sum::register_exact_sum;
 use super::types::{FunctionResult, convert_value};
 use super::{Context, Mode, Scope};
+use crate::metered::charge_call;
 use crate::{ExternalFunction, SqlError};
 
 /// The function `(table ID)` that returns the number of rows in constant time.
@@ -80,9 +81,10 @@ impl FunctionRegistry<'_> {
     ) -> rusqlite::Result<()> {
         let mut flags = FunctionFlags::SQLITE_UTF8;
         flags.set(FunctionFlags::SQLITE_DETERMINISTIC, is_constant);
-        let context = self.context.clone();
+        let (context, owned_name) = (self.context.clone(), name.to_owned());
         self.connection.create_scalar_function(name, argument_count, flags, move |call| {
-            body(call, &context).map(FunctionResult).map_err(|error| context.store_error(error))
+            let result = charge_call(&owned_name, call).and_then(|()| body(call, &context));
+            result.map(FunctionResult).map_err(|error| context.store_error(error))
         })
     }
 

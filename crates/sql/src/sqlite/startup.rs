@@ -9,10 +9,12 @@ use rusqlite::ffi;
 #[used]
 #[cfg_attr(target_os = "linux", unsafe(link_section = ".init_array"))]
 #[cfg_attr(target_vendor = "apple", unsafe(link_section = "__DATA,__mod_init_func"))]
-static CONSTRUCTOR: extern "C" fn() = disable_memory_statistics;
+static CONSTRUCTOR: extern "C" fn() = configure_sqlite;
 
-/// Memory statistics take a global lock on every allocation, which serializes parallel migrations.
-extern "C" fn disable_memory_statistics() {
+extern "C" fn configure_sqlite() {
+    // SAFETY: No other thread can be using this copy of SQLite yet.
+    unsafe { crate::metered::install_counting_allocator() };
+    // Memory statistics take a global lock on every allocation, which serializes parallel migrations.
     // SAFETY: The option takes one `int`, and no other thread can be using this copy of SQLite yet.
     unsafe { ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0) };
 }

@@ -8,6 +8,7 @@ mod errors;
 mod foreign_keys;
 mod keys;
 mod logic_test;
+mod metered;
 mod planner;
 mod postgresql_syntax;
 mod read_ahead;

@@ -11,6 +11,7 @@ use anabranch_client::{
 };
 use serde_json::json;
 
+pub use self::results::print_result_tables;
 use self::results::{ResultFormat, ResultPrinter};
 use super::commit::describe_commit;
 use super::merge::ConflictAction;
@@ -26,7 +27,8 @@ Examples:
   anabranch sql 'SELECT * FROM issues WHERE owner = $1 LIMIT $2' --param ada --param 10
   anabranch sql -f triage.sql --commit 'Triage the new issues' --sync
   anabranch sql \"UPDATE issues SET owner = 'me' WHERE id = 'a-1' AND owner IS NULL\" \\
-      --commit 'Claim a-1' --push --expect-rows 1";
+      --commit 'Claim a-1' --push --expect-rows 1
+  anabranch sql -f take_issue.sql --param ada --commit 'Take an issue' --on-remote --expect-rows 1";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -49,6 +51,9 @@ pub struct Arguments {
     /// Make the commit a claim: the remote acknowledges it, or it is discarded with status 3
     #[arg(long, requires = "commit")]
     push: bool,
+    /// Make the remote's leader run the script on its newest rows and commit it, as for a queue
+    #[arg(long, requires = "commit", conflicts_with_all = ["push", "sync", "on_conflict"])]
+    on_remote: bool,
     /// Sync after the commit. The commit stays if the sync fails
     #[arg(long, requires = "commit", conflicts_with_all = ["push", "as_of"])]
     sync: bool,
@@ -114,6 +119,7 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
         infers_parameter_types: true,
         commit_message: arguments.commit.as_deref(),
         is_claim: arguments.push,
+        is_on_remote: arguments.on_remote,
         expected_row_count: arguments.expect_rows,
     };
     let output = &mut context.output;
@@ -132,10 +138,8 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
     };
     let sync_report = arguments.sync.then(sync).transpose()?;
     if output.is_json() {
-        let mut fields = match arguments.push {
-            true => report.push.as_ref().unwrap_or(&SyncReport::default()).to_json(),
-            false => sync_report.as_ref().map_or(json!({}), SyncReport::to_json),
-        };
+        let mut fields =
+            report.push.as_ref().or(sync_report.as_ref()).map_or(json!({}), SyncReport::to_json);
         fields["changed_row_count"] = report.changed_row_count.into();
         fields["commit"] = report.commit.map(|id| id.to_string()).into();
         return output.print_remaining_fields(&fields);
@@ -149,6 +153,9 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
     match report.commit {
         Some(id) if arguments.push => {
             output.print_line(format_args!("Committed and pushed {id:.12}"))
+        }
+        Some(id) if arguments.on_remote => {
+            output.print_line(format_args!("The remote committed {id:.12}"))
         }
         id if arguments.commit.is_some() => output.print_line(describe_commit(id)),
         _ => Ok(()),

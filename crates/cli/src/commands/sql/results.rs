@@ -5,10 +5,9 @@
 //! result of a single query in text form: it is delivered as it is computed, and a failure leaves it
 //! malformed.
 
-use std::collections::HashSet;
 use std::io::{IsTerminal, Write};
 
-use anabranch_client::{ResultColumn, RowSink, Value};
+use anabranch_client::{ResultColumn, ResultSet, RowSink, Value, make_names_distinct};
 use anabranch_sql::{SqlError, StatementKind, parse_statements};
 use anabranch_transfer::write_csv_record;
 
@@ -170,6 +169,13 @@ impl RowSink for ResultPrinter<'_> {
     }
 }
 
+/// Prints `results` as tables.
+pub fn print_result_tables(output: &mut Output, results: &[ResultSet]) -> Result<()> {
+    ResultPrinter::print_results(output, ResultFormat::Table, "", true, |printer| {
+        Ok(results.iter().try_for_each(|result| result.write_to(printer))?)
+    })
+}
+
 fn convert_output_error(error: CommandError) -> SqlError {
     SqlError::External { code: error.code, cause: error.message.into() }
 }
@@ -177,18 +183,4 @@ fn convert_output_error(error: CommandError) -> SqlError {
 fn is_single_query(script: &str) -> bool {
     let statements = parse_statements(script).unwrap_or_default();
     matches!(&statements[..], [statement] if *statement.kind() == StatementKind::Query)
-}
-
-/// Appends `:1`, `:2` and so on to repeated names, so that no cell is lost from an object.
-fn make_names_distinct<'a>(names: impl Iterator<Item = &'a str>) -> Vec<String> {
-    let mut used_names = HashSet::new();
-    let make_distinct = |name: &str| {
-        let (mut candidate, mut suffix) = (name.to_owned(), 0);
-        while !used_names.insert(candidate.clone()) {
-            suffix += 1;
-            candidate = format!("{name}:{suffix}");
-        }
-        candidate
-    };
-    names.map(make_distinct).collect()
 }

@@ -8,7 +8,7 @@
 //! | `sh` | Runs, and each command must succeed |
 //! | `console` | Runs each `$ ` line. The lines below must equal its stdout, stderr and `[exit N]`; `...` matches any text |
 //! | `sql` | Runs in the clone `first` |
-//! | `sql` or `toml`, with a path as the first comment | Is written to that path |
+//! | `sql`, `toml` or `js`, with a path as the first comment | Is written to that path |
 //! | `sh requires=PROGRAM` | Runs in a separate test, which is ignored by default |
 //! | `sh no_run` | Has only its options checked, like every code span |
 //! | `rust` | Is a doctest of `anabranch-client` |

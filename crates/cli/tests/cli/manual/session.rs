@@ -33,7 +33,10 @@ pub fn run_examples(page: &Page, setup: Option<&Snippet>, sandbox: &Sandbox) -> 
     let script = steps.iter().enumerate().map(|(index, step)| format_step(index, step)).join("");
     let script = address_pattern.replace_all(&script, replacement);
     let script = format!("trap 'set +e; kill $(jobs -p) 2> /dev/null; wait' EXIT\n{script}");
-    let shell = Output::collect(&mut sandbox.create_command("bash", &["-c", &script]));
+    let node_path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/drivers/node_modules");
+    let shell = Output::collect(
+        sandbox.create_command("bash", &["-c", &script]).env("NODE_PATH", node_path),
+    );
     sandbox.run_command(&["cluster", "down", "--data", CLUSTER_DIRECTORY]);
 
     for (index, Step { location, script, expected_output }) in steps.iter().enumerate() {
@@ -75,7 +78,7 @@ fn is_match(expected: &str, output: &str, status: &str) -> bool {
 
 fn list_steps<'a>(block: &'a Snippet) -> Result<Vec<Step<'a>>, String> {
     let Snippet { location, info: Some(info), text } = block else { return Ok(Vec::new()) };
-    let path_pattern = Regex::new(r"^(?:--|#) (\S+\.(?:sql|toml))\n").unwrap();
+    let path_pattern = Regex::new(r"^(?:--|#|//) (\S+\.(?:sql|toml|cjs))\n").unwrap();
     let path = path_pattern.captures(text).map(|captures| captures.extract::<1>().1[0]);
     let input = format!("<<'END_OF_BLOCK'\n{text}END_OF_BLOCK\n");
     let is_development = Regex::new(r"\b(cargo|fleet|python3?) ").unwrap().is_match(text);
@@ -87,7 +90,7 @@ fn list_steps<'a>(block: &'a Snippet) -> Result<Vec<Step<'a>>, String> {
         }
         (["console"], _) => return Ok(parse_transcript(location, text)),
         (["sh"] | ["sh", "requires", _], _) => text.clone(),
-        (["sql" | "toml"], Some(path)) => {
+        (["sql" | "toml" | "js"], Some(path)) => {
             format!("mkdir -p $(dirname {path}); cat > {path} {input}")
         }
         (["sql"], None) => format!("anabranch -C first sql {input}"),

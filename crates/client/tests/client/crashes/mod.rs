@@ -9,6 +9,7 @@ mod missed_history;
 mod pauses;
 mod push_marks;
 mod random_histories;
+mod remote_scripts;
 mod restored_databases;
 
 use anabranch_client::{

@@ -1,0 +1,196 @@
+//! The threads that run scripts, so that a round can stop waiting for one.
+//!
+//! The budget bounds a script's work, but not its waits for a disk. A round therefore waits for each
+//! script only for a short time. The script then runs on by itself, which warms the caches or finds
+//! that it exceeds the budget, and its result is discarded.
+
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anabranch_base::ErrorCode;
+use anabranch_history::{Branch, Commit, CommitContent, CommitSeries, History};
+use anabranch_protocol::ScriptOutcome;
+use anabranch_sql::{ScriptEngine, ScriptFailure, SqlError, Transaction};
+use anabranch_tree::DeltaScope;
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+
+use super::ScriptCall;
+use crate::clock::get_wall_time;
+use crate::error::{Result, ServerError};
+use crate::task::catch_panic;
+
+/// All but one of them run scripts that a round has stopped waiting for.
+const MAX_WORKER_COUNT: usize = 4;
+/// The stack that the front end's statements assume.
+const STACK_BYTES: usize = 8 << 20;
+
+/// The end of a script that its round did not wait for: its index and its failure, if it exceeded a limit.
+pub(crate) type Overrun = Option<(usize, ScriptFailure)>;
+
+/// One script of a call.
+pub(super) struct Task {
+    pub call: Arc<ScriptCall>,
+    pub index: usize,
+    pub timeout: Duration,
+    /// The outcome, if it is known without running the script.
+    pub failure: Option<ScriptFailure>,
+}
+
+/// The outcome of a task with its commit, or an error of this node.
+pub(super) type TaskResult = Result<(ScriptOutcome, Option<Commit>)>;
+
+/// The results of the first tasks of a batch.
+#[derive(Default)]
+pub(super) struct BatchResults {
+    pub results: Vec<TaskResult>,
+    /// Present if the task after them is still running.
+    pub overrun: Option<oneshot::Receiver<Overrun>>,
+}
+
+struct Batch {
+    branch: Branch,
+    tasks: Vec<Task>,
+    /// No task but the first starts after this time.
+    last_start_time: Instant,
+    progress: Mutex<Progress>,
+    finished: Condvar,
+}
+
+struct Progress {
+    results: Vec<TaskResult>,
+    /// When the round stops waiting for the current task, or `None` after the last one.
+    deadline: Option<Instant>,
+    /// Set when the round has stopped waiting.
+    overrun: Option<oneshot::Sender<Overrun>>,
+}
+
+pub(super) struct WorkerPool {
+    history: History,
+    /// The workers without a batch. The last one has the most recent plans.
+    idle: Arc<Mutex<Vec<usize>>>,
+    senders: Vec<mpsc::Sender<Arc<Batch>>>,
+}
+
+impl WorkerPool {
+    pub fn new(history: &History) -> Self {
+        let nodes = history.get_nodes().with_deferred_edits(DeltaScope::Private);
+        Self { history: history.with_nodes(&nodes), idle: Arc::default(), senders: Vec::new() }
+    }
+
+    /// Runs the first of `tasks`, and those that can start before `last_start_time`, on the head of
+    /// `branch`. It fails if every worker is busy.
+    pub fn run_tasks(
+        &mut self,
+        branch: &Branch,
+        tasks: Vec<Task>,
+        last_start_time: Instant,
+    ) -> Result<BatchResults> {
+        let Some(first) = tasks.first() else { return Ok(BatchResults::default()) };
+        let index = self.take_worker()?;
+        let deadline = Some(Instant::now() + first.timeout);
+        let progress = Mutex::new(Progress { results: Vec::new(), deadline, overrun: None });
+        let (branch, finished) = (branch.clone(), Condvar::new());
+        let batch = Arc::new(Batch { branch, tasks, last_start_time, progress, finished });
+        let sent = self.senders[index].send(Arc::clone(&batch));
+        sent.map_err(|_| ServerError::create_unavailable("a thread for scripts has ended"))?;
+        let mut progress = batch.progress.lock();
+        while let Some(deadline) = progress.deadline.filter(|deadline| Instant::now() < *deadline) {
+            batch.finished.wait_until(&mut progress, deadline);
+        }
+        let (sender, receiver) = progress.deadline.map(|_| oneshot::channel()).unzip();
+        progress.overrun = sender;
+        Ok(BatchResults { results: std::mem::take(&mut progress.results), overrun: receiver })
+    }
+
+    fn take_worker(&mut self) -> Result<usize> {
+        if let Some(index) = self.idle.lock().pop() {
+            return Ok(index);
+        }
+        let index = self.senders.len();
+        if index == MAX_WORKER_COUNT {
+            return Err(ServerError::create_unavailable(
+                "the leader is running other slow scripts",
+            ));
+        }
+        let (sender, receiver) = mpsc::channel::<Arc<Batch>>();
+        let (history, idle) = (self.history.clone(), Arc::clone(&self.idle));
+        let run_batches = move || {
+            let mut engine = ScriptEngine::new(history.get_nodes().clone());
+            for batch in receiver {
+                batch.run_tasks(&history, &mut engine, || idle.lock().push(index));
+            }
+        };
+        let builder = std::thread::Builder::new().name("script".into()).stack_size(STACK_BYTES);
+        builder.spawn(run_batches).map_err(|it| ServerError::create_unavailable(it.to_string()))?;
+        self.senders.push(sender);
+        Ok(index)
+    }
+}
+
+impl Batch {
+    /// Calls `set_idle` before it reports the end, so that the next batch gets the same plans.
+    fn run_tasks(&self, history: &History, engine: &mut ScriptEngine, set_idle: impl FnOnce()) {
+        let mut series = CommitSeries::new(history, self.branch.clone());
+        for (position, task) in self.tasks.iter().enumerate() {
+            let result = catch_panic(|| Ok(run_task(engine, &mut series, task)));
+            let result = result.unwrap_or_else(|error| {
+                *engine = ScriptEngine::new(history.get_nodes().clone());
+                Err(error)
+            });
+            let (now, mut progress) = (Instant::now(), self.progress.lock());
+            let result = match result {
+                Err(error) if !error.is_local() => {
+                    Ok((Err(ScriptFailure::new(error.get_code(), error)), None))
+                }
+                result => result,
+            };
+            if let Some(sender) = progress.overrun.take() {
+                set_idle();
+                let failure = result.ok().and_then(|(outcome, _)| outcome.err());
+                let failure =
+                    failure.filter(|it| matches!(it, ScriptFailure::Other(ErrorCode::Limit, _)));
+                return drop(sender.send(failure.map(|failure| (task.index, failure))));
+            }
+            let next = self.tasks.get(position + 1);
+            let next = next.filter(|_| result.is_ok() && now < self.last_start_time);
+            progress.results.push(result);
+            let deadline = next.map(|next| now + next.timeout);
+            // The round sleeps until the earlier deadline, which may be later than this one.
+            if deadline < std::mem::replace(&mut progress.deadline, deadline) {
+                self.finished.notify_one();
+            }
+            if deadline.is_none() {
+                return set_idle();
+            }
+        }
+    }
+}
+
+fn run_task(engine: &mut ScriptEngine, series: &mut CommitSeries, task: &Task) -> TaskResult {
+    if let Some(failure) = &task.failure {
+        return Ok((Err(failure.clone()), None));
+    }
+    let (request, nonce) = (&task.call.request, rand::random::<u64>());
+    let ((script, message), time) =
+        (&request.scripts[task.index], get_wall_time().as_micros() as i64);
+    let salt = [&request.id.clone.0[..], &nonce.to_le_bytes()].concat();
+    let mut transaction = Transaction::with_start_time(series.get_rows()?, time, &salt);
+    let output = match engine.run_script(&mut transaction, script) {
+        Ok(output) => output,
+        Err(error) => return Ok((Err(convert_script_error(error)?), None)),
+    };
+    let (author, message) = (request.author.clone(), message.clone());
+    let content = CommitContent { author, time, nonce, message, ..CommitContent::default() };
+    let commit = series.add_commit(transaction.snapshot, &transaction.reads, content)?;
+    Ok((Ok((output, commit.as_ref().map(Commit::id))), commit))
+}
+
+/// Fails if the cause of `error` lies in this node, so that it is not the script's outcome.
+fn convert_script_error(error: SqlError) -> Result<ScriptFailure> {
+    let converted = ServerError::refuse(error.get_code(), error.to_string());
+    if converted.is_local() {
+        return Err(ServerError::create_unavailable(error.to_string()));
+    }
+    Ok(error.into())
+}

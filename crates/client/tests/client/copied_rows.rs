@@ -209,9 +209,9 @@ fn revert_of_a_superseded_delete_is_refused() {
         b revert HEAD~2 => conflict
         @!2 a sync
         @2 a finish theirs => t 1, t 1 peak
-        @2,3 b sync
-        @!2,3 b stop => existence: t 1
-        @!2,3 b finish theirs => t 1
+        @!4 b sync
+        @4 b stop => existence: t 1
+        @4 b finish theirs => t 1
         remote SELECT count(*) FROM t => 0",
     );
 }

@@ -91,9 +91,9 @@ fn later_writes_of_each_side_apply_to_its_own_row() {
         }
         let first_rows = first.query("SELECT * FROM events");
         first.sync();
-        // A row that was edited or deleted does not move.
+        // A row that was edited or deleted does not move. Two deletes leave no row, so they merge.
         let are_both_used = !first_edit.0.is_empty() && !second_edit.0.is_empty();
-        if are_both_used {
+        if are_both_used && !expected.is_empty() {
             assert_fails(second.try_sync(), ErrorCode::Conflict);
             while second.resolve(Side::Theirs, None, &[]).unwrap().remaining_count > 0 {}
             second.commit_sql(INSERT);

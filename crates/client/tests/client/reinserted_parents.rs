@@ -480,7 +480,10 @@ fn list_keyless_retractions(name: &str) -> [String; 4] {
 fn child_conflicts_with_another_row_after_a_retraction_without_a_primary_key() {
     for (writes, replace, script) in iproduct!(
         list_keyless_retractions("Albert"),
-        ["", "a pull\na push REPLACE INTO users VALUES ('al', 'Albert')\n"],
+        [
+            "",
+            "a pull\na push DELETE FROM users WHERE login = 'al'; INSERT INTO users VALUES ('al', 'Albert')\n"
+        ],
         [
             format!("b choose theirs\n{KEYLESS_HOLDERS}"),
             format!(

@@ -296,7 +296,7 @@ fn late_parent_that_a_migration_makes_equal_to_a_newer_one_keeps_its_child() {
 fn child_conflicts_with_the_replacement_of_a_parent_that_has_no_primary_key() {
     let schema = "CREATE TABLE labels (name TEXT UNIQUE);
         CREATE TABLE issues (id INTEGER PRIMARY KEY, label TEXT REFERENCES labels (name))";
-    let script = "a push REPLACE INTO labels VALUES ('bug')
+    let script = "a push DELETE FROM labels; INSERT INTO labels VALUES ('bug')
          b commit INSERT INTO issues VALUES (1, 'bug')
          b stop => foreign_key: issues 1, labels
          b resolve UPDATE issues SET label = 'bug'

@@ -22,7 +22,7 @@ use crate::merge::row::RowMerger;
 use crate::merge::write_check::WriteCheck;
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::SkippedCopies;
-use crate::{AmendmentKind, Conflict, ConflictKind, Result, WriteTarget};
+use crate::{AmendmentKind, Branch, Conflict, ConflictKind, Result, WriteTarget};
 
 /// The number of parents whose results are kept for their further children.
 const MAX_CACHED_PARENT_COUNT: usize = 4096;
@@ -247,8 +247,7 @@ impl ReferenceCheck<'_> {
         keys.visit_migrated(self.child.id, &mut |key| {
             if let Some(reference) = self.find_reference(key)?
                 && !cache.get_or_compute(&reference.parent, || self.is_base_parent(&reference))?
-                && self
-                    .has_incoming_change(self.read_incoming().list_source_writes(&reference.child)?)
+                && self.is_new_base_reference(&reference)?
             {
                 self.check_reference(&reference)?;
             }
@@ -276,14 +275,9 @@ impl ReferenceCheck<'_> {
             }
             for key in find_children(usize::MAX)? {
                 let child = self.create_cells(child.id, &key, &foreign_key.columns);
-                if !is_logged
-                    || self.has_incoming_change(self.read_incoming().list_source_writes(&child)?)
-                {
-                    self.check_reference(&Reference {
-                        child,
-                        parent: cells.clone(),
-                        values: values.clone(),
-                    })?;
+                let reference = Reference { child, parent: cells.clone(), values: values.clone() };
+                if !is_logged || self.is_new_base_reference(&reference)? {
+                    self.check_reference(&reference)?;
                 }
             }
             Ok(())
@@ -293,6 +287,22 @@ impl ReferenceCheck<'_> {
         })?;
         keys.visit_logged(parent, &foreign_key.parent_columns, &mut |key| check_parent(key, true))?;
         keys.visit_migrated(parent.id, &mut |key| check_parent(key, false))
+    }
+
+    /// Returns whether the incoming commits have written the sources of `reference`, or have otherwise made
+    /// the migration produce it, as when they keep it from dropping the child.
+    fn is_new_base_reference(&self, Reference { child, values, .. }: &Reference) -> Result<bool> {
+        let rows = self.check.rows;
+        Ok(self.has_incoming_change(self.read_incoming().list_source_writes(child)?)
+            || (child.version <= rows.reader.branch.get_version()
+                && self.has_base_values(rows.branch, self.child, child, &child.row, values)?
+                && !self.has_base_values(
+                    rows.reader.branch,
+                    self.child,
+                    child,
+                    &child.row,
+                    values,
+                )?))
     }
 
     /// Returns whether the incoming commits may have given the values of `parent` to another row.
@@ -420,19 +430,19 @@ impl ReferenceCheck<'_> {
             }
             row = start.row;
         }
-        self.has_base_values(self.parent, parent, &row, values)
+        self.has_base_values(rows.branch, self.parent, parent, &row, values)
     }
 
-    /// Returns whether the base has `row` of `table`, with `values` in the columns of `cells`.
+    /// Returns whether the base of `branch` has `row` of `table`, with `values` in the columns of `cells`.
     fn has_base_values(
         &self,
+        branch: &Branch,
         table: &TableSchema,
         cells: &Cells,
         row: &RowId,
         values: &[Value],
     ) -> Result<bool> {
-        let rows = self.check.rows;
-        let row = rows.history.get_base_row(rows.branch, cells.version, row)?;
+        let row = self.check.rows.history.get_base_row(branch, cells.version, row)?;
         Ok(row.and_then(|row| select_values(table, &row, &cells.columns)).as_deref()
             == Some(values))
     }
@@ -499,7 +509,13 @@ impl ReferenceCheck<'_> {
             |write: &PathWrite| authors.iter().any(|it| it.stamp.includes(&write.stamp));
         older_writes.retain(|write| write.is_effective(&|_| true) && !is_superseded(write));
         if (!authors.is_empty() && older_writes.is_empty())
-            || !self.has_base_values(self.child, child, &child.row, &reference.values)?
+            || !self.has_base_values(
+                paths.rows.branch,
+                self.child,
+                child,
+                &child.row,
+                &reference.values,
+            )?
             || self.is_base_parent(reference)?
         {
             return Ok(None);

@@ -41,4 +41,6 @@ super::pin_histories! {
         HOSTILE 8199 [1, 3, 20];
     delete_merges_with_deletes_at_two_older_versions:
         HOSTILE 30866 [0, 4, 5, 18, 19, 21, 24, 26, 40];
+    child_that_a_cleanup_no_longer_drops_conflicts_with_a_swap_of_its_parent:
+        HOSTILE 37256 [2, 9, 12, 23, 25, 26];
 }

@@ -31,7 +31,7 @@ A late commit that changes a ranking evaluates its query up to three more times.
 
 ## Limits
 
-A deduplication without a window or `LIMIT` is not a ranking, so a commit from before the upgrade that changes only its order is missed. So is a change of a positional key before the upgrade. Neither has a test.
+This fix covered only windows and `LIMIT`. [The rule on candidates](bug-selected-copy-passes-to-other-row.md) covers every selection.
 
 ## Tests
 

@@ -24,6 +24,11 @@ For a cell, the two bases are compared. A cell is overwritten if it equaled the 
 Columns correspond by ID, or by name if the column or the table was rebuilt. NULL is exempt, and so is the default of a column that was added after the commit: a
 backfill in a later file would otherwise conflict with every late comment. A late delete is not exempt.
 
+Two cases were missed at first. A rebuild that also renames the column or its table left no column to compare with. A column that its table loses is now compared with
+each output column that is computed from it, which the provenance of the steps tells. Comparing every column in the provenance was rejected on paper, because a backfilled count that happens to equal
+the key which it reads would then count as overwritten. Text that is converted in a staging table without lineage, which the same file drops, had no row to name. The consequence is now each changed input row that has
+the text, or all changed input rows if a statement has computed it.
+
 ## Attempts that failed
 
 Running the strict plan on the late rows was rejected on paper. A large change reruns the step in full, which then fails on text that was accepted earlier, and lists only
@@ -31,8 +36,7 @@ Running the strict plan on the late rows was rejected on paper. A large change r
 
 ## Cost
 
-Each changed base row of a rewritten table is decoded once more. Not detected: a column that a rebuild also renames, and text that is converted in a table without lineage which the same
-file then drops. A late commit's own cell can still be overwritten, since that is what a migration does to a written row. One test had relied on the loss:
+Each changed base row of a rewritten table is decoded once more. A late commit's own cell can still be overwritten, since that is what a migration does to a written row. One test had relied on the loss:
 `late_commits_follow_a_lost_migration_again` now accepts it with `ours`.
 
 ## Tests

@@ -58,8 +58,4 @@ its author's ancestors have a gap or the window has an amendment. Those two addi
 
 ## Still open
 
-Hostile seed 2429 has a false conflict, and in seed 1933 only `theirs` finishes. An identical `REPLACE` of a parent without a primary key now conflicts with a new child.
-
-One silent case remains (hostile seeds 21704 and 21317, script `delete_takes_equal_late_insert_of_identical_row`). Under `KEEP`, a row counts as the same while any of its
-identical rows is unchanged. So a newer delete misses an equal late insert of its exact source, or the undoing of that source's key change. A check of the exact source
-in `has_other_source` fixed the first seed, but neither the script's history nor the second seed, and was not kept. The likely reason is that `is_accepted_move` repeats the check with the incoming writes, and so takes the conflict for an old one.
+An identical `REPLACE` of a parent without a primary key now conflicts with a new child. The silent case of identical rows has [its own entry](bug-identical-rows-lose-writes.md).

@@ -8,7 +8,7 @@ use crate::RetainedCells;
 use crate::analysis::Expansion;
 use crate::compile::Omission;
 use crate::identity::RowIdentity;
-use crate::step::{Cell, CollisionRule, Operation, Origin, Regroup, Rewrite, Step};
+use crate::step::{Cell, CollisionRule, Operation, Origin, Producer, Regroup, Rewrite, Step};
 
 /// The dependencies between the tables before and after a migration.
 #[derive(Clone, Copy)]
@@ -17,17 +17,6 @@ pub struct DataFlow<'a> {
     pub(crate) schema: &'a Schema,
     pub(crate) steps: &'a [Step],
     pub(crate) omission: Option<&'a Omission>,
-}
-
-/// The input rows of which the rows of one output table may be copies, where the lineage does not tell.
-#[derive(Default)]
-pub struct UntracedSources {
-    /// The input tables, each with its [selecting columns](DataFlow::list_selecting_columns).
-    pub tables: BTreeMap<TableId, Vec<ColumnId>>,
-    /// The columns whose values are the keys of the copies, unless those are computed or ranked.
-    pub key_columns: Option<BTreeSet<(TableId, ColumnId)>>,
-    /// Whether a ranking selects the copied rows, so that an insert can displace one.
-    pub is_ranked: bool,
 }
 
 /// The columns of a table whose primary key may come from the position of an element in a list.
@@ -40,7 +29,7 @@ pub struct PositionalKey {
 
 impl<'a> DataFlow<'a> {
     /// Returns the steps that store rows. The others only build indexes or verify constraints.
-    fn list_writing_steps(self) -> impl Iterator<Item = &'a Step> {
+    pub(crate) fn list_writing_steps(self) -> impl Iterator<Item = &'a Step> {
         self.steps.iter().filter(|step| {
             !step.is_local
                 && matches!(
@@ -86,7 +75,7 @@ impl<'a> DataFlow<'a> {
     }
 
     /// Returns `table` and the tables that depend on it, including those that the migration drops.
-    fn list_dependents(self, table: TableId) -> BTreeSet<TableId> {
+    pub(crate) fn list_dependents(self, table: TableId) -> BTreeSet<TableId> {
         let mut tables = BTreeSet::from([table]);
         self.add_tables_of_steps(&mut tables, |_| false);
         tables
@@ -122,6 +111,12 @@ impl<'a> DataFlow<'a> {
         };
         self.previous_schema.tables.keys().any(|&table| self.schema.get_table(table).is_none())
             || self.list_writing_steps().any(is_dropping)
+    }
+
+    /// Returns whether a step inserts, deletes or rekeys rows of `table`.
+    pub fn can_change_keys(self, table: TableId) -> bool {
+        self.list_writing_steps()
+            .any(|step| step.table.id == table && (step.is_insert() || step.operation.frees_keys()))
     }
 
     /// Returns the output table that succeeds the input `table`: itself, or a new one of its name.
@@ -165,60 +160,20 @@ impl<'a> DataFlow<'a> {
         producers.any(|it| it.origin == Origin::Whole && !it.references.is_empty())
     }
 
-    /// Returns whether an `INSERT` copies rows by a ranking that can depend on the input `table`, and
-    /// the lineage does not trace those copies.
-    pub fn has_ranked_copies(self, table: TableId) -> bool {
+    /// Returns whether the input `table` can select another source for a copy without lineage, although
+    /// the key and the cells of that copy stay.
+    pub fn has_selected_copies(self, table: TableId) -> bool {
         let tables = self.list_dependents(table);
         self.list_writing_steps().filter(|step| step.is_insert()).any(|step| {
             step.list_producers().iter().any(|producer| {
-                producer.is_ranking()
+                let identity = RowIdentity::new(step, producer);
+                let has_source_keys =
+                    producer.query.as_ref().is_some_and(|it| it.source_keys.is_some());
+                (producer.is_ranking() || (has_source_keys && !identity.is_identified))
                     && producer.references.iter().any(|it| tables.contains(&it.table))
-                    && !RowIdentity::new(step, producer).tables.is_empty()
+                    && !identity.tables.is_empty()
             })
         })
-    }
-
-    /// Describes the untraced copies in the output `table`. An unranked group is identified by its key,
-    /// and is no copy.
-    pub fn find_untraced_sources(self, table: TableId) -> Option<UntracedSources> {
-        let (mut sources, mut read_tables) = (UntracedSources::default(), BTreeSet::new());
-        sources.key_columns = Some(BTreeSet::new());
-        for step in self.list_writing_steps().filter(|step| step.is_insert()) {
-            let targets = self.list_dependents(step.table.id);
-            for producer in step.list_producers().iter().filter(|_| targets.contains(&table)) {
-                let (identity, is_ranked) =
-                    (RowIdentity::new(step, producer), producer.is_ranking());
-                if identity.tables.is_empty() || (identity.is_grouped && !is_ranked) {
-                    continue;
-                }
-                let is_direct = step.table.id == table
-                    && identity
-                        .tables
-                        .iter()
-                        .all(|&it| self.previous_schema.get_table(it).is_some());
-                sources.is_ranked |= is_ranked;
-                sources
-                    .key_columns
-                    .take_if(|_| is_ranked || identity.has_computed_key || !is_direct);
-                sources.key_columns.iter_mut().for_each(|it| it.extend(&identity.key_columns));
-                read_tables.extend(identity.tables);
-                read_tables
-                    .extend(producer.references.iter().map(|it| it.table).filter(|_| is_ranked));
-            }
-        }
-        let selecting = self.list_selecting_columns();
-        for &input in self.previous_schema.tables.keys() {
-            if read_tables.contains(&input)
-                || (sources.key_columns.is_none()
-                    && !self.list_dependents(input).is_disjoint(&read_tables))
-            {
-                sources.tables.insert(
-                    input,
-                    selecting.iter().filter(|it| it.0 == input).map(|it| it.1).collect(),
-                );
-            }
-        }
-        (!sources.tables.is_empty()).then_some(sources)
     }
 
     /// Returns whether an `INSERT` adds rows to `table` that have no source in the lineage.
@@ -252,42 +207,39 @@ impl<'a> DataFlow<'a> {
     pub fn list_selecting_columns(self) -> BTreeSet<(TableId, ColumnId)> {
         let mut selecting = BTreeSet::new();
         for step in Vec::from_iter(self.list_writing_steps()).into_iter().rev() {
-            let table = &step.table;
-            let is_assigning_selecting = |rewrite: &Rewrite| {
-                rewrite.assigned_columns.iter().any(|&it| selecting.contains(&(table.id, it)))
-            };
-            // The survivor of a collision, and a row's ordinal, depend on all of its cells.
-            let compares_cells = match &step.operation {
-                Operation::Regroup(regroup) => regroup.on_collision != CollisionRule::Fail,
-                Operation::Rewrite(it) if it.deletes || is_assigning_selecting(it) => false,
-                _ => continue,
-            };
-            let mut found = Vec::new();
-            for producer in step.list_producers() {
-                for reference in &producer.references {
-                    found.extend(
-                        reference.selecting_columns.iter().map(|&it| (reference.table, it)),
-                    );
+            let is_selecting = |column| selecting.contains(&(step.table.id, column));
+            let can_select = match &step.operation {
+                Operation::Rewrite(it) => {
+                    it.deletes || it.assigned_columns.iter().copied().any(is_selecting)
                 }
-                for (cell, column) in producer.cells.iter().zip(&table.columns) {
-                    if compares_cells
-                        || table.primary_key.contains(&column.id)
-                        || producer
-                            .content_key
-                            .iter()
-                            .any(|it| it.source_columns.contains(&column.id))
-                        || selecting.contains(&(table.id, column.id))
-                    {
-                        let inputs = producer.get_provenance(step, cell).columns.into_iter();
-                        found.extend(
-                            inputs.map(|(index, id)| (producer.references[index].table, id)),
-                        );
+                _ => true,
+            };
+            let producers = step.list_producers().iter().filter(|_| can_select);
+            let found = producers.flat_map(|it| list_selecting_inputs(step, it, is_selecting));
+            selecting.extend(Vec::from_iter(found));
+        }
+        selecting
+    }
+
+    /// Returns the input columns from which `column` of the output `table` is copied or computed.
+    pub fn trace_column(self, table: TableId, column: ColumnId) -> BTreeSet<(TableId, ColumnId)> {
+        let mut columns = BTreeSet::from([(table, column)]);
+        for step in Vec::from_iter(self.list_writing_steps()).into_iter().rev() {
+            let mut inputs = Vec::new();
+            for producer in step.list_producers() {
+                for (cell, column) in producer.cells.iter().zip(&step.table.columns) {
+                    if columns.contains(&(step.table.id, column.id)) {
+                        let found = producer.get_provenance(step, cell).columns.into_iter();
+                        inputs.extend(found.map(|it| (producer.references[it.0].table, it.1)));
                     }
                 }
             }
-            selecting.extend(found);
+            columns.extend(inputs);
         }
-        selecting
+        columns.retain(|&(table, column)| {
+            self.previous_schema.get_table(table).is_some_and(|it| it.get_column(column).is_some())
+        });
+        columns
     }
 
     /// Describes the primary key of the output `table`, if it may come from a position in a list.
@@ -331,6 +283,33 @@ impl<'a> DataFlow<'a> {
         self.is_omitted(table)
             || self.list_writing_steps().any(|step| is_step_reading_column(step, table, column))
     }
+}
+
+/// Returns the columns that decide which rows `producer` yields, their keys, and their cells in the
+/// columns that `is_selecting` accepts.
+pub(crate) fn list_selecting_inputs(
+    step: &Step,
+    producer: &Producer,
+    is_selecting: impl Fn(ColumnId) -> bool,
+) -> Vec<(TableId, ColumnId)> {
+    // The survivor of a collision, and a row's ordinal, depend on all of its cells.
+    let compares_cells =
+        matches!(&step.operation, Operation::Regroup(it) if it.on_collision != CollisionRule::Fail);
+    let mut found = Vec::new();
+    for reference in &producer.references {
+        found.extend(reference.selecting_columns.iter().map(|&it| (reference.table, it)));
+    }
+    for (cell, column) in producer.cells.iter().zip(&step.table.columns) {
+        if compares_cells
+            || step.table.primary_key.contains(&column.id)
+            || producer.content_key.iter().any(|it| it.source_columns.contains(&column.id))
+            || is_selecting(column.id)
+        {
+            let inputs = producer.get_provenance(step, cell).columns.into_iter();
+            found.extend(inputs.map(|(index, id)| (producer.references[index].table, id)));
+        }
+    }
+    found
 }
 
 fn is_step_reading_column(step: &Step, table: TableId, column: ColumnId) -> bool {

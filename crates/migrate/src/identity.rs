@@ -11,12 +11,14 @@ use crate::step::{Cell, Origin, Producer, Step};
 pub(crate) struct RowIdentity {
     /// The tables whose rows supply the key, apart from a source that the lineage traces.
     pub tables: BTreeSet<TableId>,
+    /// The indexes of the references whose rows supply the key, with such a source.
+    pub references: BTreeSet<usize>,
+    /// Whether the key is computed from the primary keys of those rows.
+    pub is_identified: bool,
     /// The columns that the key is computed from.
     pub key_columns: BTreeSet<(TableId, ColumnId)>,
     /// Whether the key is that of a group.
     pub is_grouped: bool,
-    /// Whether the key's values are not those of `key_columns`.
-    pub has_computed_key: bool,
     /// The indexes of the non-key cells that come from those rows, and are not aggregates.
     pub own_cells: Vec<usize>,
     /// Those of `own_cells` that no lookup can change.
@@ -38,6 +40,22 @@ impl RowIdentity {
         }
         let mut references: BTreeSet<_> = key.columns.iter().map(|column| column.0).collect();
         let get_table = |index: usize| producer.references[index].table;
+        let get_primary_key = |index| &step.input_schema.tables[&get_table(index)].primary_key;
+        let has_primary_key = |index| {
+            get_primary_key(index).iter().all(|&column| key.columns.contains(&(index, column)))
+        };
+        let is_traced = |index: usize| {
+            matches!(producer.origin, Origin::Row(_)) && producer.references[index].is_source
+        };
+        // A row that an identified source looks up by its primary key only qualifies that source.
+        if references.iter().any(|&index| is_traced(index) && has_primary_key(index)) {
+            references.retain(|&index| {
+                let lookup_columns = &producer.references[index].lookup_columns;
+                is_traced(index)
+                    || has_primary_key(index)
+                    || !get_primary_key(index).iter().all(|it| lookup_columns.contains(it))
+            });
+        }
         let tables: BTreeSet<_> = references.iter().copied().map(get_table).collect();
         // A constant key belongs to any row, and a group's key to a member that is joined to it.
         references.extend((0..producer.references.len()).filter(|&index| {
@@ -63,24 +81,21 @@ impl RowIdentity {
                 && !is_recursive
         };
         let copied_cells: Vec<_> = own_cells.iter().copied().filter(is_copied).collect();
-        let is_identified = references.iter().all(|&index| {
-            let table = &step.input_schema.tables[&get_table(index)];
-            table.primary_key.iter().all(|&column| key.columns.contains(&(index, column)))
-        });
+        let is_identified = references.iter().all(|&index| has_primary_key(index));
         let is_ambiguous = copied_cells.is_empty() && !is_identified && !is_recursive;
         let mut ranked_cells = list_ranked_cells(step, producer, &key);
         if copied_cells.iter().any(|index| !ranked_cells.contains(index)) {
             ranked_cells.clear();
         }
-        let is_traced = matches!(producer.origin, Origin::Row(_));
-        references.retain(|&index| !(is_traced && producer.references[index].is_source));
         let key_columns = key.columns.iter().map(|it| (get_table(it.0), it.1)).collect();
-        let tables = references.into_iter().map(get_table).collect();
+        let tables =
+            references.iter().copied().filter(|&it| !is_traced(it)).map(get_table).collect();
         Self {
             tables,
+            references,
+            is_identified,
             key_columns,
             is_grouped: key.is_grouped,
-            has_computed_key: key.is_computed || producer.content_key.is_some(),
             own_cells,
             copied_cells,
             is_ambiguous,

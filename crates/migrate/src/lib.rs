@@ -12,7 +12,7 @@
 //! | `compile`, `step` | From statements to steps |
 //! | `execute` | One step, in bulk or by propagation |
 //! | `plan`, `run`, `lineage` | Whole migrations, their results and the origins of their rows |
-//! | `data_flow`, `identity`, `lost_digits`, `passage`, `retained_cells`, `undeclared_references` | What a migration can do with a table, and what a run did with a row |
+//! | `data_flow`, `identity`, `lost_digits`, `passage`, `retained_cells`, `undeclared_references`, `untraced_sources` | What a migration can do with a table, and what a run did with a row |
 
 mod analysis;
 mod compile;
@@ -33,8 +33,9 @@ mod run;
 mod step;
 mod undeclared_references;
 mod undo_sections;
+mod untraced_sources;
 
-pub use data_flow::{DataFlow, PositionalKey, UntracedSources};
+pub use data_flow::{DataFlow, PositionalKey};
 pub use ddl::format_identifier;
 pub use dialect::Dialect;
 pub use error::{MigrateError, Result, RowFailure};
@@ -47,3 +48,4 @@ pub use plan::{DroppedRow, LocalOutput, Plan, StepDescription, SyncedInput};
 pub use retained_cells::RetainedCells;
 pub use run::MigrationRun;
 pub use undeclared_references::UndeclaredReference;
+pub use untraced_sources::{Candidates, UntracedSources};

@@ -1,18 +1,21 @@
 //! Finds the text that a published type change converts, although a new one would refuse it.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use anabranch_table::{RowId, Snapshot, Value};
+use anabranch_table::{RowChange, RowId, Snapshot, Value};
 use anabranch_tree::BulkContext;
 
 use crate::plan::apply_state;
+use crate::run::RunState;
 use crate::step::{Cell, Step, Validation};
 use crate::{MigrationRun, Plan, Result};
 
 /// Text that loses a sign, a leading zero or a digit as a number.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LostDigits {
-    /// The rows of the input that have the text, or that the row with the text is a copy of.
+    /// The rows of the input that have the text, or that the row with the text is a copy of. It is empty
+    /// only if the output has the table of `converted_row`.
     pub sources: Vec<RowId>,
     /// The row with the text, with the key that it has at the conversion.
     pub converted_row: RowId,
@@ -41,6 +44,7 @@ impl Plan {
                     .each_ref()
                     .map(|it| Snapshot::from_canonical(step.input_schema.clone(), it));
                 let table = &step.input_schema.tables[&step.table.id];
+                let mut changed_inputs = None;
                 for change in old.diff_table(context.nodes(), table, &new) {
                     let change = change.map_err(crate::MigrateError::from)?;
                     let Some(cells) = &change.after else { continue };
@@ -50,12 +54,27 @@ impl Plan {
                         continue;
                     };
                     let converted_row = RowId { table: table.id, key: change.key };
-                    let sources = self.lineage_map().trace_rows(
+                    let mut sources = self.lineage_map().trace_rows(
                         context.nodes(),
                         &runs[1].lineage,
                         step.transition_count,
                         vec![converted_row.clone()],
                     )?;
+                    if sources.is_empty() && self.schema().get_table(table.id).is_none() {
+                        let inputs = match &mut changed_inputs {
+                            Some(inputs) => inputs,
+                            None => changed_inputs
+                                .insert(self.list_changed_inputs(context, runs, step)?),
+                        };
+                        // Unless a row has the text, any of them may have caused it.
+                        let rows =
+                            inputs.remove(&Some(text.to_owned())).or_else(|| inputs.remove(&None));
+                        inputs.insert(Some(text.to_owned()), Vec::new());
+                        sources = rows.unwrap_or_default();
+                        if sources.is_empty() {
+                            continue;
+                        }
+                    }
                     let literal = anabranch_table::ValueRef::Text(text).to_abbreviated_literal();
                     let column = column.to_owned();
                     if visit(LostDigits { sources, converted_row, column, literal })?.is_break() {
@@ -68,6 +87,33 @@ impl Plan {
             }
         }
         Ok(())
+    }
+
+    /// Returns the input rows that differ between `runs` and can affect the table of `step`. Each is listed
+    /// under `None`, and under each text that it has in the second run.
+    fn list_changed_inputs(
+        &self,
+        context: &BulkContext,
+        runs: [&RunState; 2],
+        step: &Step,
+    ) -> Result<BTreeMap<Option<String>, Vec<RowId>>> {
+        let schema = self.previous_schema();
+        let [old, new] = runs.map(|run| Snapshot::from_canonical(schema.clone(), &run.input));
+        let is_input = |id| self.get_data_flow().list_dependents(id).contains(&step.table.id);
+        let mut rows = BTreeMap::<_, Vec<_>>::new();
+        for table in schema.tables.values().filter(|table| is_input(table.id)) {
+            for change in old.diff_table(context.nodes(), table, &new) {
+                let RowChange { key, after, .. } = change?;
+                let texts = after.into_iter().flatten().filter_map(|cell| match cell {
+                    Value::Text(text) => Some(Some(text.to_string())),
+                    _ => None,
+                });
+                for text in texts.chain([None]) {
+                    rows.entry(text).or_default().push(RowId { table: table.id, key: key.clone() });
+                }
+            }
+        }
+        Ok(rows)
     }
 }
 

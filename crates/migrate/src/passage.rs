@@ -70,7 +70,7 @@ impl Passage<'_> {
     /// Returns the rows of the output that an `INSERT` makes of some of `sources` and of no other
     /// rows, where the lineage does not record that. Each comes with those sources.
     /// With `old`, the rows that a changed lookup or rank makes of other rows have unknown sources.
-    /// With `replaced_rows` too, the input rows whose keys have passed to other rows, so have the ranked
+    /// With `replaced_rows` too, those of `sources` whose keys have passed to other rows, so have the
     /// copies that may have another source, even if their cells are equal.
     pub fn find_untraced_copies(
         &self,
@@ -100,11 +100,16 @@ impl Passage<'_> {
                             executor.list_rows_with_other_source(producer, state, old)?;
                         rows.extend(executor.list_reselected_rows(producer, state, old_tables)?);
                         if let Some(replaced_rows) = replaced_rows {
+                            let has_replaced_source = |(_, sets): &(_, &SourceSets)| {
+                                sets.iter().any(|set| !set.is_disjoint(replaced_rows))
+                            };
+                            let replaced =
+                                traced.iter().chain(&untraced).filter(has_replaced_source);
                             rows.extend(executor.list_equal_reranked_rows(
                                 producer,
                                 state,
                                 old,
-                                replaced_rows,
+                                &replaced.map(|(row, _)| row.clone()).collect(),
                             )?);
                             rows.extend(
                                 executor

@@ -564,3 +564,62 @@ fn late_inserts_that_collide_at_two_versions_all_stay() {
     );
     run_scenario(&MIGRATIONS[..2].join(";"), "INSERT INTO events (kind) VALUES ('first')", &script);
 }
+
+#[test]
+fn delete_of_an_identical_row_conflicts_with_an_unseen_write_to_its_source() {
+    let insert = "INSERT INTO events (id, kind) VALUES ('2', 'x')";
+    let update_twice = |id| {
+        format!(
+            "UPDATE events SET kind = 'y' WHERE id = '{id}'
+            b commit UPDATE events SET kind = 'x' WHERE id = '{id}'"
+        )
+    };
+    // The delete removes the last ordinal, whose source is row 2.
+    for (late, is_conflict) in
+        [(insert.to_owned(), true), (update_twice(2), true), (update_twice(1), false)]
+    {
+        for (first, second, winner_count) in [("a", "b", 1), ("b", "a", 2)] {
+            let script = format!(
+                "a push {insert}
+                {}
+                b commit {late}
+                a publish {}
+                a commit DELETE FROM events WHERE id = (SELECT max(id) FROM events)
+                b migrate
+                {first} sync
+                {second} sync{}
+                {second} pull theirs
+                {second} sync
+                remote SELECT count(*) FROM events => {}",
+                if late == insert { "c sync" } else { "b sync" },
+                MIGRATIONS[1],
+                if is_conflict { " => conflict" } else { "" },
+                if is_conflict { winner_count } else { 1 },
+            );
+            run_scenario(MIGRATIONS[0], "INSERT INTO events (id, kind) VALUES ('1', 'x')", &script);
+        }
+    }
+}
+
+#[test]
+fn late_insert_is_no_duplicate_of_an_edited_row() {
+    let (insert, query) =
+        ("INSERT INTO events (kind) VALUES ('x')", "SELECT kind FROM events ORDER BY 1");
+    for (rule, prelude) in [("FAIL", ""), ("COLLAPSE", ""), ("FAIL", "a sync\n")] {
+        for (first, second, expected) in [("a", "b", "edited, first"), ("b", "a", "first, x")] {
+            let script = format!(
+                "a publish ALTER TABLE events REKEY id FROM (kind) ON DUPLICATE {rule}
+                a commit {insert}
+                {prelude}a commit UPDATE events SET kind = 'edited' WHERE kind = 'x'
+                b commit INSERT INTO events (id, kind) VALUES ('1', 'x')
+                b migrate
+                {first} sync
+                {second} sync => conflict
+                {second} pull theirs
+                {second} sync
+                remote {query} => {expected}"
+            );
+            run_scenario(MIGRATIONS[0], "INSERT INTO events VALUES ('0', 'first', 1)", &script);
+        }
+    }
+}

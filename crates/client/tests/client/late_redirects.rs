@@ -449,3 +449,21 @@ fn delete_conflicts_with_the_renumbering_of_its_identical_row() {
     );
     run_scenario(EVENTS, INSERT_EVENT, &script);
 }
+
+#[test]
+fn child_of_a_collapsed_row_conflicts_when_its_last_seen_source_leaves() {
+    let schema = "CREATE TABLE labels (id INTEGER PRIMARY KEY, name TEXT);
+        CREATE TABLE uses (id INTEGER PRIMARY KEY, label INTEGER REFERENCES labels)";
+    let script = "a publish ALTER TABLE labels REKEY id FROM (name) ON DUPLICATE COLLAPSE
+        a push INSERT INTO uses SELECT 1, id FROM labels
+        b commit INSERT INTO labels VALUES (2, 'bug')
+        b migrate
+        b sync
+        c commit UPDATE labels SET name = 'feature' WHERE id = 1
+        c migrate
+        c sync => conflict
+        c pull theirs
+        c sync
+        remote SELECT name FROM labels => bug";
+    run_scenario(schema, "INSERT INTO labels VALUES (1, 'bug')", script);
+}

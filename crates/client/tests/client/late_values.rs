@@ -80,6 +80,36 @@ fn overwritten_cell_of_another_row_conflicts() {
 }
 
 #[test]
+fn overwritten_cell_conflicts_if_a_rebuild_renames_its_column_or_table() {
+    let rank = "row_number() OVER (PARTITION BY email ORDER BY id) = 1";
+    for (condition, table) in itertools::iproduct!([IS_FIRST, rank], ["accounts", "members"]) {
+        let migration = format!(
+            "CREATE TABLE copy (id INTEGER PRIMARY KEY, address TEXT, code TEXT); \
+             INSERT INTO copy SELECT id, iif({condition}, email, 'none'), code FROM accounts; \
+             DROP TABLE accounts; ALTER TABLE copy RENAME TO {table}"
+        );
+        let write = "UPDATE accounts SET email = 'five' WHERE id = 1";
+        let query = format!("SELECT address FROM {table} WHERE id = 5");
+        check_conflict(&migration, write, &query, ["five", "none"]);
+    }
+}
+
+#[test]
+fn text_that_is_converted_in_a_dropped_table_without_lineage_conflicts() {
+    let migration = "CREATE TABLE staging (id INTEGER PRIMARY KEY, code TEXT); \
+        INSERT INTO staging WITH a AS (SELECT * FROM accounts) SELECT id, code FROM a; \
+        ALTER TABLE staging ALTER code TYPE INTEGER; \
+        CREATE TABLE codes (id INTEGER PRIMARY KEY, code INTEGER); \
+        INSERT INTO codes SELECT * FROM staging; DROP TABLE staging";
+    for write in [
+        "INSERT INTO accounts VALUES (2, 'two', '01234')",
+        "UPDATE accounts SET code = '+1234' WHERE id = 1",
+    ] {
+        check_conflict(migration, write, "SELECT max(code) FROM codes", ["5", "1234"]);
+    }
+}
+
+#[test]
 fn cell_that_a_late_delete_overwrites_conflicts() {
     check_conflict(
         "UPDATE accounts SET email = 'none' WHERE id NOT IN (SELECT account FROM logins WHERE account > 0)",

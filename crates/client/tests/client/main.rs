@@ -54,6 +54,7 @@ mod reused_branch_names;
 mod reverts;
 mod revision_names;
 mod scenario;
+mod selected_copies;
 mod side_effects;
 mod sql_resolutions;
 mod state_ids;

@@ -46,7 +46,7 @@ pub(crate) use self::cell::DecodedWrite;
 use self::consequence::{ConsequenceCheck, RedirectFinder, RedirectedRows, limit_redirects};
 pub(crate) use self::counter::add_difference;
 use self::guard::AffectedKeys;
-pub(crate) use self::guard::{KeyHistory, TargetHistory};
+pub(crate) use self::guard::{Instance, KeyHistory, TargetHistory};
 use self::head::HeadMerger;
 pub use self::pool::run_both;
 use self::rebase::{RebasedRows, Rebaser};

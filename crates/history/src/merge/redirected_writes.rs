@@ -93,7 +93,7 @@ impl WriteCheck<'_> {
             for (table, reference) in references.chain([(parent, None)]) {
                 self.visit_written_keys(table.id, false, |key| {
                     let copy = match reference {
-                        Some(reference) => self.find_parent(table, &key, reference)?,
+                        Some(reference) => self.find_base_parent(table, &key, reference)?,
                         None => Some(RowId { table: table.id, key: key.clone() }),
                     };
                     let Some(copy) = copy.filter(|_| conflicts.len() < self.max_conflict_count)
@@ -136,9 +136,15 @@ impl WriteCheck<'_> {
         let mut check_row = |table: &TableSchema, key: Key, reference: Option<&ForeignKey>| {
             if conflicts.len() < self.max_conflict_count {
                 for write in self.list_heads(table, &key, reference, first_position)? {
-                    if (reference.is_some() || self.is_affected(table, &write, redirect.scope)?)
-                        && self.is_concurrent(placed, &write)?
-                    {
+                    let is_affected = match reference {
+                        Some(key) => {
+                            (is_incoming && write.stamp.position < self.entry.first_position)
+                                || redirect.scope != RedirectScope::References
+                                || !has_parent_origins(table, &write, key)
+                        }
+                        None => self.is_affected(table, &write, redirect)?,
+                    };
+                    if is_affected && self.is_concurrent(placed, &write)? {
                         conflicts.push(self.create_conflict(
                             table,
                             &write,
@@ -166,6 +172,9 @@ impl WriteCheck<'_> {
         {
             check_row(parent, key.row.clone(), None)?;
         }
+        let row = RowId { table: parent.id, key: key.row.clone() };
+        let history = self.rows.get_writes().read_key(self.rows.version, &row, first_position)?;
+        let has_key_change = history.list_key_writes().any(|it| it.write.is_former_key());
         for (child, reference) in
             references.filter(|it| is_same_key(&it.1.parent_columns, &columns))
         {
@@ -174,6 +183,14 @@ impl WriteCheck<'_> {
             let values = cells.map(|(_, value)| value.clone()).collect_vec();
             for key in self.head.find_keys(nodes, child, &reference.columns, &values, usize::MAX)? {
                 check_row(child, key, Some(reference))?;
+            }
+            if has_key_change {
+                self.visit_written_keys(child.id, is_incoming, |key| {
+                    match self.find_base_parent(child, &key, reference)?.as_ref() == Some(&row) {
+                        true => check_row(child, key, Some(reference)),
+                        false => Ok(()),
+                    }
+                })?;
             }
         }
         Ok(())
@@ -209,24 +226,24 @@ impl WriteCheck<'_> {
         Ok(heads.filter(|write| reference.is_none() || !write.is_delete()).cloned().collect())
     }
 
-    /// Returns whether a redirect of its own row with `scope` concerns `write`.
+    /// Returns whether `redirect`, which is of its own row, concerns `write`.
     fn is_affected(
         &self,
         table: &TableSchema,
         write: &DecodedWrite,
-        scope: RedirectScope,
+        redirect: &Redirect,
     ) -> Result<bool> {
         let Some(observed) = &write.write.observed_base else { return Ok(false) };
-        if scope != RedirectScope::Removed {
-            return Ok(true);
+        if redirect.scope != RedirectScope::Removed {
+            return Ok(redirect.scope == RedirectScope::Writes);
         }
         let base = BaseView::new(self.rows.history, self.rows.branch, self.rows.version, table)?;
-        Ok(base.get_row(&write.write.key)?.is_some_and(|(_, digest)| digest != observed.digest))
+        let is_other_row = |(_, digest)| redirect.key.is_some() || digest != observed.digest;
+        Ok(base.get_row(&write.write.key)?.is_some_and(is_other_row))
     }
 
     /// Returns whether the author of `write` lacked a cause of `placed` that still stands.
     fn is_concurrent(&self, placed: PlacedRedirect, write: &DecodedWrite) -> Result<bool> {
-        let WriteReader { history, branch, .. } = self.rows.get_writes();
         if placed.redirect.causes.is_empty() {
             let changes = match placed.input_changes.get() {
                 Some(changes) => changes,
@@ -237,22 +254,16 @@ impl WriteCheck<'_> {
             };
             return Ok(self.find_unseen_change(changes.iter(), &write.stamp)?.is_some());
         }
-        let first_position = placed.positions.start.max(write.stamp.ancestors.get_prefix());
+        let (author, writes) = (&write.stamp, self.rows.get_writes());
         for (version, row) in &placed.redirect.causes {
-            let schema = history.get_schema(branch, *version)?;
-            let table = get_table(&schema, row.table)?;
-            let (live, amended) = self.rows.get_writes().list_live(
-                *version,
-                table,
-                &row.key,
-                first_position,
-                |_| true,
-            )?;
-            let unseen = live.iter().map(|it| &it.stamp).filter(|it| !write.stamp.includes(it));
-            let unseen = unseen.filter(|stamp| placed.positions.contains(&stamp.position));
-            let stale = amended.iter().filter(|it| it.is_stale_for(write));
-            let mut causes = unseen.chain(stale.filter_map(|it| it.get_newest_amendment()));
-            if causes.any(|cause| !self.are_acknowledged(cause, &write.stamp)) {
+            let history = writes.read_key(*version, row, author.ancestors.get_prefix())?;
+            let changed = history.list_key_writes().chain(history.list_cell_writes());
+            let changed = changed.filter(|it| it.is_effective() != it.is_effective_for(author));
+            let mut causes = changed.filter_map(|it| match it.amended {
+                Some(amended) => amended.get_newest_amendment(),
+                None => Some(it.get_stamp()).filter(|it| placed.positions.contains(&it.position)),
+            });
+            if causes.any(|cause| !self.are_acknowledged(cause, author)) {
                 return Ok(true);
             }
         }
@@ -284,6 +295,18 @@ impl WriteCheck<'_> {
         let parent = get_table(&self.head.schema, reference.parent_table)?;
         let key = self.head.find_keys(nodes, parent, &reference.parent_columns, &values, 1)?.pop();
         Ok(key.map(|key| RowId { table: parent.id, key }))
+    }
+
+    /// Like [`Self::find_parent`], with the key that the parent had before the key changes of this version.
+    fn find_base_parent(
+        &self,
+        child: &TableSchema,
+        key: &Key,
+        reference: &ForeignKey,
+    ) -> Result<Option<RowId>> {
+        self.find_parent(child, key, reference)?
+            .map(|row| self.rows.find_first_key(&row))
+            .transpose()
     }
 
     /// Names the row of `write`, and also the parent if the incoming side has redirected that.
@@ -333,4 +356,13 @@ impl WriteCheck<'_> {
             .collect();
         Ok(Conflict { version, kind, rows, columns, message, consequences: Vec::new(), causes })
     }
+}
+
+/// Returns whether `write` has recorded the origins of its parent, by which the guard follows that row.
+fn has_parent_origins(table: &TableSchema, write: &DecodedWrite, reference: &ForeignKey) -> bool {
+    let mut parents = write.write.metadata.iter().flat_map(|it| &it.parents);
+    parents.any(|it| {
+        table.foreign_keys.get(it.foreign_key_index as usize) == Some(reference)
+            && !it.origins.is_empty()
+    })
 }

@@ -14,12 +14,13 @@ use anabranch_table::{
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::reconciliation::{Reconciliation, reconcile_instances};
 use super::restore::{Restore, RestoredWrite};
 use super::sides::Sides;
 use super::{ConflictedMerge, Resolution, Side};
 use crate::base_view::BaseView;
 use crate::history::get_table;
-use crate::merge::{DecodedWrite, WriteStatus};
+use crate::merge::DecodedWrite;
 use crate::operation::AUTOMATIC_OPERATION_FLAG;
 use crate::{
     AmendmentKind, Changeset, CommitId, Conflict, ConflictKind, ObservedBase, Result, RowDelta,
@@ -33,6 +34,10 @@ pub(super) struct Moves {
     moves: BTreeMap<WriteTarget, Vec<Move>>,
     /// The inserts whose moves have caused a conflict.
     fixed_inserts: BTreeSet<(WriteTarget, CommitId)>,
+    /// The amendments that end disputes about earlier moves.
+    reconciliation: Reconciliation,
+    /// The keys whose reconciliation has left a conflict.
+    fixed_keys: BTreeSet<WriteTarget>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,7 +50,7 @@ struct Move {
 
 impl Moves {
     pub fn is_empty(&self) -> bool {
-        self.moves.is_empty()
+        self.moves.is_empty() && self.reconciliation.is_empty()
     }
 
     /// Adds the retractions of the moved inserts to `restores`, and returns their copies. An insert that
@@ -56,7 +61,16 @@ impl Moves {
         first_index: u32,
     ) -> Vec<Changeset> {
         let mut copies = BTreeMap::<SchemaVersion, BTreeMap<RowId, RowWrite>>::new();
-        for (index, (key, moves)) in (first_index..).zip(&self.moves) {
+        if !self.reconciliation.keys().any(|key| restores.contains_key(key)) {
+            restores.extend(self.reconciliation.iter().map(|(key, writes)| {
+                let operation_index = Some(first_index | AUTOMATIC_OPERATION_FLAG);
+                (
+                    key.clone(),
+                    Restore { operation_index, writes: writes.clone(), ..Restore::default() },
+                )
+            }));
+        }
+        for (index, (key, moves)) in (first_index + 1..).zip(&self.moves) {
             let restore = restores.entry(key.clone()).or_default();
             let index = *restore.operation_index.get_or_insert(index | AUTOMATIC_OPERATION_FLAG);
             for Move { retraction, copy, .. } in moves {
@@ -89,6 +103,8 @@ impl Moves {
         let (collisions, others): (Vec<_>, Vec<_>) =
             conflicts.iter().partition(|it| it.kind == ConflictKind::KeyCollision);
         let causes = others.iter().flat_map(|conflict| &conflict.causes);
+        let reconciled =
+            causes.clone().filter(|it| self.reconciliation.contains_key(it)).collect_vec();
         let keys = causes.map(|cause| copies.get(cause).copied().unwrap_or(cause));
         let keys = keys.filter(|key| self.moves.contains_key(key)).unique().cloned().collect_vec();
         // A later decision at an older version can give a copy's key to a migrated row.
@@ -104,7 +120,11 @@ impl Moves {
             self.fixed_inserts.extend(moves.pop().map(|it| (key.clone(), it.insert)));
         }
         self.moves.retain(|_, moves| !moves.is_empty());
-        !keys.is_empty() || !taken.is_empty()
+        if !reconciled.is_empty() {
+            self.fixed_keys.extend(reconciled.iter().copied().cloned());
+            self.reconciliation.clear();
+        }
+        !keys.is_empty() || !taken.is_empty() || !reconciled.is_empty()
     }
 }
 
@@ -152,10 +172,13 @@ impl Resolution {
         }
         Sides::run(merge, |sides| {
             keys.retain(|(key, _)| sides.is_amendable(key.version));
+            let others = keys.iter().filter(|it| !it.1).map(|it| it.0).unique().collect_vec();
             let mut is_changed = false;
-            for (key, _) in keys.iter().filter(|(_, is_collision)| !is_collision).unique() {
-                is_changed |= self.supersede_moves(sides, key)?
-                    || self.discard_moves(sides, moved_side, key)?
+            for key in &others {
+                is_changed |= self.reconcile_key(sides, key, moved_side)?;
+            }
+            for key in if is_changed { &[] } else { &others[..] } {
+                is_changed |= self.discard_moves(sides, moved_side, key)?
                     || self.discard_moves(sides, moved_side.to_opposite(), key)?;
             }
             let collisions = keys.iter().filter(|it| it.1 && !is_changed).map(|it| it.0);
@@ -177,29 +200,35 @@ impl Resolution {
         })
     }
 
-    /// A move does not build on the other inserts of its key. If the sides disagree about `key` only because
-    /// a move had one of those with another status, repeats that status, and returns true.
-    fn supersede_moves(&mut self, sides: &Sides, key: &WriteTarget) -> Result<bool> {
-        let history = sides.read_target(key)?;
-        if !history.is_disputed() || self.restores.contains_key(key) {
+    /// If the sides disagree about `key` only because of moves, ends that dispute and returns true.
+    fn reconcile_key(
+        &mut self,
+        sides: &Sides,
+        key: &WriteTarget,
+        moved_side: Side,
+    ) -> Result<bool> {
+        let (history, moves) = (sides.read_target(key)?, &mut self.moves);
+        let has_moved_twice = history.list_amended().any(|it| it.list_retractions().len() > 1);
+        if !history.is_disputed() && !has_moved_twice {
             return Ok(false);
         }
-        for write in history.list_amended() {
-            if write.get_status() == WriteStatus::Disputed || write.list_retractions().len() > 1 {
-                return Ok(false);
-            }
-            for side in [Side::Ours, Side::Theirs] {
-                let is_stale = write.is_stale_in_view(|stamp| sides.has_commit(side, stamp));
-                let stamps = sides.list_exclusive(side, &history).into_iter();
-                for stamp in stamps.filter(|stamp| is_stale && stamp.includes(&write.target)) {
-                    if !sides.find_operation(stamp, key)?.is_some_and(|it| it.is_automatic) {
-                        return Ok(false);
-                    }
-                }
-            }
+        let is_decided = |key| {
+            self.restores.contains_key(key)
+                || moves.moves.contains_key(key)
+                || moves.fixed_keys.contains(key)
+        };
+        let found = reconcile_instances(sides, key, moved_side)?.unwrap_or_default();
+        if found.keys().any(is_decided) {
+            return Ok(false);
         }
-        let targets = BTreeMap::from([(key.clone(), Vec::new())]);
-        self.discard_automatically(sides, Side::Ours, targets).map(|()| true)
+        let mut is_changed = false;
+        for (key, mut writes) in found {
+            let earlier = moves.reconciliation.entry(key).or_default();
+            writes.retain(|write| !earlier.contains(write));
+            is_changed |= !writes.is_empty();
+            earlier.extend(writes);
+        }
+        Ok(is_changed)
     }
 
     /// Discards the moves that `loser` has made from or to `key`, and returns whether there are any. It
@@ -255,7 +284,7 @@ impl Resolution {
 }
 
 /// Returns whether another of `writes`, which are to one key, has updated or deleted the row of `insert`.
-fn is_used(writes: &[DecodedWrite], insert: &DecodedWrite) -> bool {
+pub(super) fn is_used(writes: &[DecodedWrite], insert: &DecodedWrite) -> bool {
     writes.iter().any(|write| {
         write.stamp.descends_from(&insert.stamp) && (write.is_update() || write.is_row_removal())
     })

@@ -12,6 +12,7 @@ mod dependents;
 mod duplicates;
 mod flatten;
 mod origins;
+mod reconciliation;
 mod recovery;
 mod recovery_order;
 mod restore;

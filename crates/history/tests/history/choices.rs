@@ -292,8 +292,7 @@ fn search_finds_the_write_that_changed_a_key_through_a_lookup() {
     let branch = merge(&new.history, &new.branch, &divergence.commits, &[]).branch;
     let divergence = Divergence::new(&new, &[update], Database { branch, ..new.clone() });
     assert!(divergence.resolve_unattended(Side::Ours).commit.is_none());
-    // The row has no lineage, so the other write to the column of its key may have replaced it too.
-    assert_eq!(divergence.resolve(Side::Ours).query(sql), expected.replace("bx", "b"));
+    assert_eq!(divergence.resolve(Side::Ours).query(sql), expected);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod fixture;
 mod guard;
 mod guard_cost;
 mod hostile;
+mod identical_rows;
 mod large;
 mod late_work;
 mod legacy_writes;

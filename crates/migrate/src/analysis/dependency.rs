@@ -14,7 +14,8 @@ pub(crate) struct Reference {
     pub read_columns: BTreeSet<ColumnId>,
     /// The columns that can decide which rows the query selects, joins, groups or ranks first.
     pub selecting_columns: BTreeSet<ColumnId>,
-    /// Those of `selecting_columns` that a window or the order of a `LIMIT` reads.
+    /// Those of `selecting_columns` that a window, the order of a `LIMIT` or a comparison with other
+    /// rows of the table reads.
     pub ranking_columns: BTreeSet<ColumnId>,
     /// Without a link, a change to the table may affect the result for any source row.
     pub link: Option<Link>,

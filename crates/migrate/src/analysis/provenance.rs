@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_frontend::ValueType;
+use anabranch_frontend::{Operator, ValueType};
 use anabranch_table::ColumnId;
+use itertools::{Itertools, iproduct};
 
 use super::closure::Prover;
 use super::query::Analyzer;
@@ -56,6 +57,39 @@ impl Analyzer<'_> {
         self.add_selecting_columns(&self.list_read_columns(terms));
         let outputs = core.outputs.iter().flat_map(Term::list_subterms);
         self.add_ranking_terms(outputs.filter(|term| matches!(term.kind, TermKind::Window(_))));
+        let conditions = core.conditions.iter().chain(&core.having).flat_map(Term::list_subterms);
+        let comparisons = Vec::from_iter(conditions.filter(|term| self.is_comparing_rows(term)));
+        self.add_ranking_terms(comparisons.into_iter());
+    }
+
+    /// Returns whether `term` compares rows of one table, other than by the equality of columns.
+    fn is_comparing_rows(&self, term: &Term) -> bool {
+        let is_plain = |operand: &Term| {
+            operand.get_column().is_some_and(|it| !self.get_column(it).provenance.is_computed)
+        };
+        match term.kind {
+            TermKind::Operation(Operator::And | Operator::Or | Operator::Not) => false,
+            TermKind::Operation(
+                Operator::Equal | Operator::NotEqual | Operator::Is | Operator::IsNot,
+            ) if term.operands.iter().all(is_plain) => false,
+            TermKind::Operation(_) => {
+                let operands = term.operands.iter().map(|it| self.list_references(it));
+                let get_table = |&index: &usize| self.references[index].table;
+                operands.unique().collect_vec().into_iter().tuple_combinations().any(
+                    |(left, right)| {
+                        iproduct!(&left, &right)
+                            .any(|(a, b)| a != b && get_table(a) == get_table(b))
+                    },
+                )
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns the indexes of the references whose columns `term` is computed from.
+    fn list_references(&self, term: &Term) -> BTreeSet<usize> {
+        let columns = self.list_read_columns([term].into_iter());
+        columns.iter().flat_map(|it| &it.provenance.columns).map(|it| it.0).collect()
     }
 
     /// Records the [ranking columns](super::Reference::ranking_columns) that `terms` read.

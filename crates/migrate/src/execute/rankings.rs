@@ -51,7 +51,7 @@ impl StepExecutor<'_> {
         self.list_differing_rows(producer, state, &tables, &identity.ranked_cells)
     }
 
-    /// Returns the rows that are equal in `old_state` and `state`, and that a ranking copies from a row
+    /// Returns the rows that are equal in `old_state` and `state`, and that `producer` copies from a row
     /// with another [source key](crate::step::SourceKeyQuery) than before, or from one of `replaced_rows`.
     pub fn list_equal_reranked_rows(
         &self,
@@ -62,13 +62,16 @@ impl StepExecutor<'_> {
     ) -> Result<Vec<RowId>> {
         let (identity, mut rows) = (RowIdentity::new(self.step, producer), Vec::new());
         let query = producer.query.as_ref().and_then(|query| query.source_keys.as_ref());
-        let Some(query) = query.filter(|_| producer.is_ranking() && !identity.tables.is_empty())
-        else {
+        // A replaced row can be in no difference.
+        let has_replaced_source =
+            replaced_rows.iter().any(|it| identity.tables.contains(&it.table));
+        let can_select = producer.is_ranking() || !identity.is_identified || has_replaced_source;
+        let Some(query) = query.filter(|_| can_select && !identity.tables.is_empty()) else {
             return Ok(rows);
         };
         let input = Snapshot::from_canonical(self.step.input_schema.clone(), old_tables);
         let previous = Previous { tables: old_tables, input, state: old_state, states: &[] };
-        let origins = match self.list_changes(&previous)? {
+        let origins = match self.list_changes(&previous)?.filter(|_| !has_replaced_source) {
             Some(changes) => self.find_affected_origins(producer, &changes)?,
             None => None,
         };
@@ -112,7 +115,7 @@ impl StepExecutor<'_> {
 }
 
 impl Producer {
-    /// Returns whether the query has a window, or a `LIMIT` with an order.
+    /// Returns whether the query has a window or a `LIMIT` with an order, or compares rows of one table.
     pub(crate) fn is_ranking(&self) -> bool {
         self.references.iter().any(|reference| !reference.ranking_columns.is_empty())
     }

@@ -29,7 +29,6 @@ const MIGRATION_EFFECT: &str = "an unrelated migration has an effect";
 
 const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (192, "late_delete_meets_no_reinsert", MIGRATION_EFFECT),
-    (355, "choice_restores_reverted_identical_row", "wrong event count"),
     (966, "choice_spares_write_of_newer_version", MIGRATION_EFFECT),
     (1344, "obsolete_conflict_of_older_version", MIGRATION_EFFECT),
 ];
@@ -88,8 +87,8 @@ fn random_commands_never_lose_repeat_or_strand_a_write() {
 fn commands_that_need_a_hint_or_met_a_fixed_bug_pass() {
     run_seeds(
         vec![
-            113, 141, 160, 177, 299, 303, 447, 908, 1101, 1184, 1324, 1372, 1392, 1726, 1834, 1932,
-            2051, 2123, 2571, 3179,
+            113, 141, 160, 177, 299, 303, 355, 447, 823, 908, 952, 1101, 1184, 1324, 1372, 1392,
+            1726, 1834, 1932, 2051, 2123, 2571, 3179,
         ],
         |seed| run_plans(&create_plans(seed)),
     );

@@ -109,7 +109,7 @@ impl ChangedValues<'_> {
             let previous = SchemaVersion(version.0 - 1);
             let mut rows = Vec::from_iter(sources.into_iter().map(|source| (previous, source)));
             // A row without lineage, such as a group, exists only in the output.
-            if rows.is_empty() && plan.schema().get_table(converted_row.table).is_some() {
+            if rows.is_empty() {
                 rows.push((version, converted_row));
             }
             let mut flow = ControlFlow::Continue(());

@@ -2,9 +2,11 @@
 
 use std::ops::ControlFlow;
 
+use anabranch_migrate::Plan;
 use anabranch_table::{
     Column, ColumnId, Key, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value,
 };
+use itertools::Itertools;
 
 use super::{ConsequenceCheck, VersionedRow};
 use crate::changeset::read_row;
@@ -27,25 +29,31 @@ impl OverwrittenCells<'_> {
     pub fn visit_rows(self, visit: CellVisitor) -> Result<()> {
         let ConsequenceCheck { history, before, after, version } = self.check;
         let plan = history.get_plan(after, version)?;
-        let data_flow = plan.get_data_flow();
-        for (&id, old_rows) in &before.get_state(version)?.base {
-            let rows = after.get_state(version)?.get_base_tree(id);
-            let mut inputs = plan.previous_schema().tables.values();
-            let input = inputs.find(|input| data_flow.find_successor_table(input.id) == Some(id));
-            let Some(input) = input.filter(|_| !plan.keeps_cells(id)) else { continue };
-            let output = get_table(plan.schema(), id)?;
-            for difference in old_rows.diff(history.get_nodes(), &rows) {
-                let difference = difference?;
-                if difference.before.is_none() || difference.after.is_none() {
-                    continue;
-                }
-                let row = RowId { table: id, key: Key(difference.key) };
-                if let Some(source) = self.find_source(input, &row)?
-                    && let Some(column) =
-                        self.find_overwritten_column(input, &source, output, &row)?
-                    && visit((SchemaVersion(version.0 - 1), source), column)?.is_break()
+        for (&id, old_rows) in
+            before.get_state(version)?.base.iter().filter(|it| !plan.keeps_cells(*it.0))
+        {
+            let (output, rows) =
+                (get_table(plan.schema(), id)?, after.get_state(version)?.get_base_tree(id));
+            for input in plan.previous_schema().tables.values() {
+                let columns = list_continued_columns(&plan, input, output);
+                for difference in
+                    old_rows.diff(history.get_nodes(), &rows).take_while(|_| !columns.is_empty())
                 {
-                    return Ok(());
+                    let difference = difference?;
+                    if difference.before.is_none() || difference.after.is_none() {
+                        continue;
+                    }
+                    let row = RowId { table: id, key: Key(difference.key) };
+                    if let Some(source) = self.find_source(input, &row)?
+                        && let Some(column) = self.find_overwritten_column(
+                            [input, output],
+                            [&source, &row],
+                            &columns,
+                        )?
+                        && visit((SchemaVersion(version.0 - 1), source), column)?.is_break()
+                    {
+                        return Ok(());
+                    }
                 }
             }
         }
@@ -74,10 +82,9 @@ impl OverwrittenCells<'_> {
     /// Returns the name in `input` of a cell that `source` has in both states, and `row` only in `before`.
     fn find_overwritten_column<'t>(
         self,
-        input: &'t TableSchema,
-        source: &RowId,
-        output: &TableSchema,
-        row: &RowId,
+        [input, output]: [&'t TableSchema; 2],
+        [source, row]: [&RowId; 2],
+        columns: &[(usize, usize)],
     ) -> Result<Option<&'t str>> {
         let ConsequenceCheck { history, before, after, version } = self.check;
         let read_cells = |branch: &Branch| -> Result<_> {
@@ -90,15 +97,8 @@ impl OverwrittenCells<'_> {
         else {
             return Ok(None);
         };
-        for (index, column) in output.columns.iter().enumerate() {
-            let by_id = input.get_column_index(column.id).filter(|_| input.id == output.id);
-            let by_name = || {
-                let index = input.find_visible_column_index(&column.name)?;
-                let is_renamed =
-                    input.id == output.id && output.get_column(input.columns[index].id).is_some();
-                (!is_renamed).then_some(index)
-            };
-            let Some(input_index) = by_id.or_else(by_name) else { continue };
+        for &(input_index, index) in columns {
+            let column = &output.columns[index];
             let (input_column, value) = (&input.columns[input_index], &old_input[input_index]);
             if old_output[index] != new_output[index]
                 && *value == new_input[input_index]
@@ -155,4 +155,41 @@ impl OverwrittenCells<'_> {
         let schema = self.check.history.get_schema(self.check.after, self.oldest_version)?;
         Ok(schema.get_table(table.id).is_none_or(|table| table.get_column(column.id).is_none()))
     }
+}
+
+/// Returns the index of each column of `input`, paired with that of a column of `output` that continues it.
+/// A column that its table loses is continued by those that are computed from it.
+fn list_continued_columns(
+    plan: &Plan,
+    input: &TableSchema,
+    output: &TableSchema,
+) -> Vec<(usize, usize)> {
+    let data_flow = plan.get_data_flow();
+    let successor =
+        data_flow.find_successor_table(input.id).and_then(|it| plan.schema().get_table(it));
+    let is_computed_from = |target: ColumnId, source: ColumnId| {
+        data_flow.trace_column(output.id, target).contains(&(input.id, source))
+    };
+    let is_successor = successor.is_some_and(|table| table.id == output.id);
+    let mut keys = output.primary_key.iter().cartesian_product(&input.primary_key);
+    if !is_successor && !keys.any(|(&target, &source)| is_computed_from(target, source)) {
+        return Vec::new();
+    }
+    let mut pairs = Vec::new();
+    for (index, column) in input.columns.iter().enumerate() {
+        let kept_index = successor.and_then(|table| {
+            let by_id = table.get_column_index(column.id).filter(|_| table.id == input.id);
+            by_id.or_else(|| table.find_visible_column_index(&column.name))
+        });
+        match kept_index {
+            Some(target) => pairs.extend(is_successor.then_some((index, target))),
+            None if input.is_key_column(index) => {}
+            None => {
+                let targets =
+                    output.columns.iter().positions(|it| is_computed_from(it.id, column.id));
+                pairs.extend(targets.map(|target| (index, target)));
+            }
+        }
+    }
+    pairs
 }

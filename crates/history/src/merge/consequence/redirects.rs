@@ -11,6 +11,7 @@ use anabranch_table::{
     ColumnId, Key, KeyDeriver, Row, RowId, SchemaVersion, TableId, TableSchema, Value,
     list_ordinal_rows,
 };
+use anabranch_tree::Difference;
 use itertools::Itertools;
 
 use super::bystanders::Bystanders;
@@ -33,7 +34,7 @@ pub(in crate::merge) struct RedirectedRows {
     /// The rows whose primary key is redirected, each with its causes.
     rows: BTreeMap<VersionedRow, (RedirectScope, Vec<VersionedRow>)>,
     /// The tables in which they are too many to list.
-    unlisted_tables: BTreeMap<(SchemaVersion, TableId), RedirectScope>,
+    unlisted_tables: BTreeSet<((SchemaVersion, TableId), RedirectScope)>,
 }
 
 /// Finds the redirects of the base of the checked version.
@@ -55,6 +56,7 @@ impl RedirectFinder<'_> {
         }
         self.add_inherited_rows()?;
         self.add_untraced_rows()?;
+        self.add_returning_keys()?;
         self.add_traced_rows()?;
         self.add_rows_of_reused_keys()?;
         self.add_renumbered_rows()?;
@@ -62,7 +64,10 @@ impl RedirectFinder<'_> {
         let (schema, mut redirects) = (history.get_schema(after, version)?, Vec::new());
         for ((_, row), (scope, causes)) in self.found.rows.iter().filter(|it| it.0.0 == version) {
             let table = get_table(&schema, row.table)?;
-            let Some(cells) = history.get_base_row(before, version, row)? else { continue };
+            let cells = history.get_base_row(before, version, row)?;
+            let Some(cells) = cells.or(history.get_base_row(after, version, row)?) else {
+                continue;
+            };
             let key = Some(create_key(table, row, &cells, &table.primary_key));
             let (scope, causes) = (*scope, causes.clone());
             redirects.push(Redirect { table: row.table, key, scope, causes });
@@ -70,8 +75,7 @@ impl RedirectFinder<'_> {
         for table in schema.tables.values() {
             self.add_unique_values(table, &mut redirects)?;
         }
-        for (&(_, table), &scope) in
-            self.found.unlisted_tables.iter().filter(|it| it.0.0 == version)
+        for &((_, table), scope) in self.found.unlisted_tables.iter().filter(|it| it.0.0 == version)
         {
             redirects.push(Redirect { table, key: None, scope, causes: Vec::new() });
         }
@@ -98,8 +102,7 @@ impl RedirectFinder<'_> {
     }
 
     fn add_unlisted_table(&mut self, table: TableId, scope: RedirectScope) {
-        let listed = self.found.unlisted_tables.entry((self.check.version, table)).or_default();
-        *listed = scope.max(*listed);
+        self.found.unlisted_tables.insert(((self.check.version, table), scope));
     }
 
     /// Adds the copies of the previous version's redirected rows.
@@ -117,7 +120,7 @@ impl RedirectFinder<'_> {
         for (source, (scope, causes)) in
             sources.map(|it| (it.0.1.clone(), it.1.clone())).collect_vec()
         {
-            for row in self.find_targets(before, &source)? {
+            for row in self.find_targets(before, version, &source)? {
                 if scope != RedirectScope::References {
                     self.add_row(row, scope, causes.clone());
                 } else {
@@ -131,11 +134,9 @@ impl RedirectFinder<'_> {
     /// Adds the changed rows without lineage that are not known to have kept their source.
     fn add_untraced_rows(&mut self) -> Result<()> {
         let (check, previous) = (self.check, self.get_previous_version());
-        // The rows of the previous version are final, so a copy of them can decide what is replaced.
-        let finder = RedirectFinder { found: &mut self.found.clone(), ..*self };
-        let is_replaced = |row: &RowId| finder.is_replaced(&(previous, row.clone()));
-        check.visit_untraced_copies(true, is_replaced, |copy| {
-            if self.has_same_source(&copy)? {
+        let replaced_rows = self.list_replaced_sources()?;
+        check.visit_untraced_copies(Some(&replaced_rows), |copy| {
+            if has_same_source(&copy, &replaced_rows) {
                 return Ok(());
             }
             let is_known = copy.old_sources.as_ref().is_some_and(|sets| !sets.is_empty());
@@ -151,23 +152,81 @@ impl RedirectFinder<'_> {
         })
     }
 
-    /// Returns whether both states make `copy` of the same rows. One may need further rows, as when
-    /// a recursion reaches the source through another parent.
-    fn has_same_source(&self, copy: &UntracedCopy) -> Result<bool> {
-        let (Some(old_sets), Some(new_sets)) = (&copy.old_sources, &copy.new_sources) else {
-            return Ok(false);
-        };
-        for (old, new) in old_sets.iter().cartesian_product(new_sets) {
-            let mut is_same = !old.is_disjoint(new) && (old.is_subset(new) || new.is_subset(old));
-            for source in old.intersection(new) {
-                is_same =
-                    is_same && !self.is_replaced(&(self.get_previous_version(), source.clone()))?;
-            }
-            if is_same {
-                return Ok(true);
+    /// Adds the new copies without lineage under the keys of earlier ones that a commit has written.
+    fn add_returning_keys(&mut self) -> Result<()> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let (plan, position) =
+            (history.get_plan(after, version)?, before.get_first_position(version));
+        let inputs = plan.previous_schema().tables.keys();
+        let tables = inputs.flat_map(|&table| plan.get_data_flow().list_untraced_targets(table));
+        for table in tables.filter(|&it| plan.schema().get_table(it).is_some()).sorted().dedup() {
+            let old_rows = before.get_state(version)?.get_base_tree(table);
+            for difference in
+                old_rows.diff(history.get_nodes(), &after.get_state(version)?.get_base_tree(table))
+            {
+                let Difference { key, before: None, .. } = difference? else { continue };
+                let row = RowId { table, key: Key(key) };
+                let written = self.get_writes().read_key(version, &row, position)?;
+                if written
+                    .writes
+                    .iter()
+                    .any(|it| it.has_base_row() && it.stamp.position < before.end_position)
+                {
+                    self.add_row(row, RedirectScope::Writes, Vec::new());
+                }
             }
         }
-        Ok(false)
+        Ok(())
+    }
+
+    /// Returns the rows of the previous version that have untraced copies, and whose keys have passed to
+    /// other rows. Their cells can be equal, so no difference of the heads lists them.
+    fn list_replaced_sources(&self) -> Result<BTreeSet<RowId>> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let (plan, previous) = (history.get_plan(after, version)?, self.get_previous_version());
+        let mut tables = BTreeSet::from_iter(plan.previous_schema().tables.keys().copied());
+        tables.retain(|&table| !plan.get_data_flow().list_untraced_targets(table).is_empty());
+        let mut replaced_rows = BTreeSet::new();
+        if tables.is_empty() {
+            return Ok(replaced_rows);
+        }
+        let mut check_copies = |(first_version, row): VersionedRow| -> Result<()> {
+            let mut copies = vec![row];
+            for version in (first_version.0 + 1..=previous.0).map(SchemaVersion) {
+                let targets = copies.iter().map(|row| self.find_targets(before, version, row));
+                copies = targets.flatten_ok().try_collect()?;
+            }
+            for copy in copies.into_iter().filter(|copy| tables.contains(&copy.table)) {
+                let copy = (previous, copy);
+                if self.check.create_tracer(after).read_head_value(&copy)?.is_some()
+                    && self.check.create_tracer(before).read_head_value(&copy)?.is_some()
+                    && self.is_replaced(&copy)?
+                {
+                    replaced_rows.insert(copy.1);
+                }
+            }
+            Ok(())
+        };
+        self.found
+            .rows
+            .keys()
+            .filter(|it| it.0 == previous)
+            .cloned()
+            .try_for_each(&mut check_copies)?;
+        let commits = self.entry.commits.iter();
+        let changesets = commits.flat_map(|accepted| accepted.commit.list_affected_changesets());
+        for changeset in changesets.filter(|changeset| changeset.version < version) {
+            let schema = history.get_schema(after, changeset.version)?;
+            for &(table, ref writes) in &changeset.tables {
+                for write in writes.list_writes(history.get_nodes(), get_table(&schema, table)?) {
+                    let write = write?;
+                    if write.is_structural() {
+                        check_copies((changeset.version, RowId { table, key: write.key.clone() }))?;
+                    }
+                }
+            }
+        }
+        Ok(replaced_rows)
     }
 
     /// Returns whether `source`, whose copy is removed, has another one instead.
@@ -197,12 +256,12 @@ impl RedirectFinder<'_> {
     }
 
     /// Returns whether the key of `source` has passed to another row, or an incoming commit has
-    /// deleted or rekeyed it or the row that it is a copy of, or has undone such a write.
+    /// written that key or the key of a row that it is a copy of, or has undone such a write.
     fn is_replaced(&self, source: &VersionedRow) -> Result<bool> {
         let position = self.reader.branch.end_position;
         self.has_matching_origin(source, &|row, writes| {
             self.found.rows.contains_key(row)
-                || writes.list_writes().any(|write| write.is_delete() || write.is_former_key())
+                || writes.list_writes().any(|write| write.is_structural())
                 || writes.amended.iter().any(|it| {
                     it.is_replacing_row() && it.is_stale_in_view(|it| it.position < position)
                 })
@@ -266,7 +325,7 @@ impl RedirectFinder<'_> {
             // Identical rows share their targets.
             let mut previous_rows = Vec::new();
             for source in plan.lineage_map().stream_remapped_sources(nodes, old_lineage, lineage) {
-                let rows = self.find_targets(before, &source?)?;
+                let rows = self.find_targets(before, version, &source?)?;
                 if !rows.is_empty() && rows != previous_rows {
                     rows.iter().try_for_each(|row| self.add_replaced_row(row.clone()))?;
                     previous_rows = rows;
@@ -291,7 +350,7 @@ impl RedirectFinder<'_> {
                 for key in writes
                     .list_keys_of_equal_rows(history.get_nodes(), get_table(&schema, *table)?)?
                 {
-                    for row in self.find_targets(before, &RowId { table: *table, key })? {
+                    for row in self.find_targets(before, version, &RowId { table: *table, key })? {
                         self.add_replaced_row(row)?;
                     }
                 }
@@ -377,21 +436,12 @@ impl RedirectFinder<'_> {
 
     /// Adds `row` if both bases have it, as copies of different rows.
     fn add_replaced_row(&mut self, row: RowId) -> Result<()> {
-        let ConsequenceCheck { before, after, version, .. } = self.check;
-        let row = (version, row);
+        let row = (self.check.version, row);
         if self.is_same_row(&row, &row)? || !self.may_be_referenced(row.1.table)? {
             return Ok(());
         }
-        // The origins of a write do not tell identical rows apart, but their children do.
-        let mut is_one_of_identical = false;
-        for branch in [before, after] {
-            let sources = self.check.create_tracer(branch).list_sources(&row)?;
-            is_one_of_identical |= sources.iter().any(|source| source.is_one_of_identical);
-        }
         let causes = self.list_causes(&row, &row)?;
-        let scope =
-            if is_one_of_identical { RedirectScope::Writes } else { RedirectScope::References };
-        self.add_row(row.1, scope, causes);
+        self.add_row(row.1, RedirectScope::References, causes);
         Ok(())
     }
 
@@ -531,9 +581,16 @@ impl RedirectFinder<'_> {
         self.check.create_tracer(branch).list_exact_sources(row)
     }
 
-    fn find_targets(&self, branch: &Branch, source: &RowId) -> Result<Vec<RowId>> {
-        let ConsequenceCheck { history, version, .. } = self.check;
-        let Some(run) = branch.get_run(version) else { return Ok(Vec::new()) };
+    /// Returns the copies of `source` in the base of `version`.
+    fn find_targets(
+        &self,
+        branch: &Branch,
+        version: SchemaVersion,
+        source: &RowId,
+    ) -> Result<Vec<RowId>> {
+        let history = self.check.history;
+        // Late commits reach only those tables of an irreproducible migration that it leaves alone.
+        let Some(run) = branch.get_run(version) else { return Ok(vec![source.clone()]) };
         let plan = history.get_plan(branch, version)?;
         Ok(plan.get_passage(history.get_context(), run)?.find_targets(source)?)
     }
@@ -543,11 +600,23 @@ impl RedirectFinder<'_> {
     }
 }
 
-/// Replaces `redirects` by one for each table, if they are too many for an entry to list.
+/// Returns whether both states make `copy` of the same rows. One may need further rows, as when a recursion
+/// reaches the source through another parent.
+fn has_same_source(copy: &UntracedCopy, replaced_rows: &BTreeSet<RowId>) -> bool {
+    let [old_sets, new_sets] = [&copy.old_sources, &copy.new_sources].map(|it| it.iter().flatten());
+    old_sets.cartesian_product(new_sets).any(|(old, new)| {
+        !old.is_disjoint(new)
+            && (old.is_subset(new) || new.is_subset(old))
+            && old.intersection(new).all(|source| !replaced_rows.contains(source))
+    })
+}
+
+/// Replaces `redirects` by one for each table and scope, if they are too many for an entry to list.
 pub(in crate::merge) fn limit_redirects(history: &History, redirects: &mut Vec<Redirect>) {
     if redirects.len() > history.bulk_row_count || encode(redirects).len() > BULK_BYTE_COUNT {
-        let scopes = redirects.drain(..).map(|it| (it.table, it.scope)).into_grouping_map().max();
-        for (table, scope) in scopes.into_iter().sorted() {
+        for (table, scope) in
+            BTreeSet::from_iter(redirects.drain(..).map(|it| (it.table, it.scope)))
+        {
             redirects.push(Redirect { table, key: None, scope, causes: Vec::new() });
         }
     }

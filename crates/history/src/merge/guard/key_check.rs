@@ -271,7 +271,7 @@ impl<'a> KeyCheck<'a> {
         column.is_some_and(|column| column.merge_rule == Some(MergeRule::Sum))
     }
 
-    fn is_content_column(&self, column: Option<ColumnId>) -> bool {
+    pub(super) fn is_content_column(&self, column: Option<ColumnId>) -> bool {
         let pair = self.table.content_key.as_ref().zip(column);
         pair.is_some_and(|(key, column)| key.source_columns.contains(&column))
     }

@@ -15,6 +15,7 @@ mod path;
 mod possible_sources;
 mod references;
 mod retired_sources;
+mod source_changes;
 mod sources;
 mod target_history;
 mod violation;
@@ -22,7 +23,9 @@ mod window;
 
 pub(super) use self::affected_keys::AffectedKeys;
 pub(super) use self::key_check::{DELETE_REASON, RowFindings};
-pub(super) use self::possible_sources::{PossibleSources, SourceChange};
+pub(crate) use self::moved_inserts::Instance;
+pub(super) use self::possible_sources::PossibleSources;
+pub(super) use self::source_changes::SourceChange;
 pub(crate) use self::target_history::KeyHistory;
 pub(crate) use self::target_history::TargetHistory;
 pub(super) use self::window::{ReadExtent, find_least_prefix};

@@ -1,21 +1,48 @@
 //! The rule on inserts that have moved to another ordinal of their content key.
 //!
-//! A move retracts the insert and adds a [`WriteKind::Copy`]. Two retractions count once, so the status
-//! of the insert does not show that it has moved twice, or that a revert has missed its copy.
+//! A move retracts the insert and adds a [`WriteKind::Copy`]. The insert and its copies are *instances* of one
+//! row. Two retractions count once, so the status of one instance does not show that the row has moved twice,
+//! or that a revert has missed its copy.
 
-use anabranch_table::{RowId, TableSchema};
+use anabranch_table::{RowId, SchemaVersion, TableSchema};
+use itertools::Itertools;
 
 use super::key_check::KeyCheck;
+use super::target_history::TargetHistory;
 use super::violation::{Rule, Violation, Witness};
+use crate::merge::amended::AmendedWrite;
 use crate::merge::cell::DecodedWrite;
-use crate::merge::row::RowMerger;
+use crate::merge::writes::WriteReader;
 use crate::stamp::Stamp;
-use crate::{Result, WriteKind};
+use crate::{Result, WriteKind, WriteTarget};
 
-impl RowMerger<'_> {
+/// An insert or one of its copies.
+pub(crate) struct Instance {
+    pub key: WriteTarget,
+    pub write: DecodedWrite,
+    history: TargetHistory,
+}
+
+impl Instance {
+    pub fn get_amended(&self) -> Option<&AmendedWrite> {
+        self.history.find_amended(&self.write)
+    }
+
+    /// Returns whether it is in effect in the state that the commit `author` produced.
+    pub fn is_effective_for(&self, author: &Stamp) -> bool {
+        self.history.is_effective(&self.write, |stamp| author.includes(stamp))
+    }
+
+    fn to_witness(&self) -> Witness<'_> {
+        Witness { stamp: &self.write.stamp, amended: self.get_amended() }
+    }
+}
+
+impl WriteReader<'_> {
     /// Returns the insert that `write` is a copy of, or else `write`. Its author chose the row's parents.
     pub(super) fn find_moved_insert(
         &self,
+        version: SchemaVersion,
         table: &TableSchema,
         write: DecodedWrite,
     ) -> Result<DecodedWrite> {
@@ -24,53 +51,70 @@ impl RowMerger<'_> {
             return Ok(write);
         };
         let (row, position) = (RowId { table: table.id, key: key.clone() }, write.stamp.position);
-        let history = self.get_writes().read_key(self.version, &row, position)?;
+        let history = self.read_key(version, &row, position)?;
         let mut inserts = history.writes.iter().filter(|it| it.stamp.position < position);
         match inserts.rfind(|insert| insert.get_copy_identity(&row) == identity) {
-            Some(insert) => self.find_moved_insert(table, insert.clone()),
+            Some(insert) => self.find_moved_insert(version, table, insert.clone()),
             None => Ok(write),
         }
+    }
+
+    /// Returns the instances of the row that `insert` is one of, in effect or not.
+    pub fn list_instances(
+        &self,
+        version: SchemaVersion,
+        table: &TableSchema,
+        insert: &DecodedWrite,
+    ) -> Result<Vec<Instance>> {
+        let first = self.find_moved_insert(version, table, insert.clone())?;
+        let row = RowId { table: table.id, key: first.write.key.clone() };
+        let (identity, position) = (first.get_copy_identity(&row), first.stamp.position);
+        let copies = self.reader.list_copies(version, &identity, position + 1)?;
+        let mut instances = Vec::new();
+        for (stamp, row) in [(first.stamp, row)].into_iter().chain(copies) {
+            let key = WriteTarget::from_key(version, row);
+            let history = self.read_target(&key, stamp.position)?;
+            let write = history.list_writes().find(|write| write.stamp == stamp).cloned();
+            instances.extend(write.map(|write| Instance { key, write, history }));
+        }
+        Ok(instances)
     }
 }
 
 impl KeyCheck<'_> {
-    /// Rule 6: a move conflicts with each concurrent amendment of its insert.
+    /// Rule 6: at most one instance of a row is in effect, and none after a concurrent revert of the row.
     pub(super) fn check_moves(&mut self) -> Result<()> {
-        for insert in self.retracted_key_writes.clone() {
-            let Some(amended) = insert.amended.filter(|_| self.table.content_key.is_some()) else {
-                continue;
-            };
-            let retractions = amended.list_retractions();
-            if retractions.len() < 2 {
-                continue;
-            }
-            let identity = insert.write.get_copy_identity(&self.key.row);
-            let position = amended.target.position + 1;
-            let copies = self.rows.reader.list_copies(self.key.version, &identity, position)?;
-            for (stamp, _) in
-                copies.iter().filter(|it| amended.list_commits().any(|by| *by == it.0))
-            {
-                let Some(other) = retractions.iter().find(|it| !it.includes(stamp)) else {
-                    continue;
-                };
-                if self.has_effective_copy(&copies, stamp)? {
-                    let witnesses = [stamp, other].map(Witness::from_commit);
-                    self.report(Violation::new(Rule::DisputedKey, witnesses))?;
-                }
+        let writes = self.history.list_key_writes().filter(|_| self.table.content_key.is_some());
+        for insert in writes.filter(|it| it.write.is_plain_insert()) {
+            let Some(amended) = insert.amended else { continue };
+            // A merge has checked the other instances when it added the only retraction.
+            if insert.is_effective() || amended.list_retractions().len() > 1 {
+                let reader = self.rows.get_writes();
+                self.check_instances(&reader.list_instances(
+                    self.key.version,
+                    self.table,
+                    insert.write,
+                )?)?;
             }
         }
         Ok(())
     }
 
-    /// Returns whether the copy that `moving_commit` made is in effect, or a later copy of that copy.
-    fn has_effective_copy(&self, copies: &[(Stamp, RowId)], moving_commit: &Stamp) -> Result<bool> {
-        for (stamp, row) in copies.iter().filter(|(stamp, _)| stamp.includes(moving_commit)) {
-            let writes =
-                self.rows.list_writes(self.key.version, self.table, &row.key, stamp.position)?;
-            if writes.first().is_some_and(|write| write.stamp == *stamp) {
-                return Ok(true);
-            }
+    fn check_instances(&mut self, instances: &[Instance]) -> Result<()> {
+        let mut effective =
+            instances.iter().filter(|it| it.history.is_effective(&it.write, |_| true));
+        let Some(kept) = effective.next() else { return Ok(()) };
+        let deciding = kept.get_amended().into_iter().flat_map(AmendedWrite::list_commits);
+        let deciding = deciding.chain([&kept.write.stamp]).collect_vec();
+        let amended = instances.iter().filter_map(Instance::get_amended);
+        let reverts = amended.flat_map(AmendedWrite::list_retractions).filter(|retraction| {
+            !instances.iter().any(|it| it.is_effective_for(retraction))
+                && !deciding.iter().any(|it| it.includes(retraction))
+        });
+        for other in effective.map(Instance::to_witness).chain(reverts.map(Witness::from_commit)) {
+            let violation = Violation::new(Rule::DisputedKey, [kept.to_witness(), other]);
+            self.report(violation.with_causes(instances.iter().map(|it| it.key.clone())))?;
         }
-        Ok(false)
+        Ok(())
     }
 }

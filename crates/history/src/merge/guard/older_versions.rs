@@ -128,7 +128,8 @@ impl PathReader<'_> {
     }
 
     /// Adds to `path` the keys that the author of `write` had underneath `newer`, and returns how their
-    /// row has changed. A row with several sources is the same while one of them remains.
+    /// row has changed. A row that collapses several is the same while one of them remains. Any of
+    /// several identical rows may be the source, unless its rank tells.
     fn trace_seen_row(
         &mut self,
         write: &DecodedWrite,
@@ -137,7 +138,18 @@ impl PathReader<'_> {
     ) -> Result<RowChange> {
         let (WriteTarget { version, row, .. }, mut changes) = (&newer.key, Vec::new());
         let sources = self.rows.get_lineage().list_sources(*version, row)?;
-        for source in list_observed_sources(self.rows, write, *version, row)? {
+        let mut seen_sources = list_observed_sources(self.rows, write, *version, row)?;
+        let mut origins = write.list_origins().filter(|it| it.version == *version);
+        let is_one_of_identical = origins.any(|it| it.target == *row && it.is_one_of_identical);
+        if is_one_of_identical {
+            let exact = self.rows.find_source_of_equal_rank(
+                *version,
+                row,
+                &seen_sources.iter().collect_vec(),
+            )?;
+            seen_sources = exact.map_or(seen_sources, |source| vec![source]);
+        }
+        for source in seen_sources {
             let source = self.read_source(newer, source, &sources)?;
             path.push(source.clone());
             let mut older = self.trace_seen_row(write, &source, path)?;
@@ -158,7 +170,8 @@ impl PathReader<'_> {
                 _ => source.get_change(&write.stamp).combine(older),
             });
         }
-        Ok(changes.into_iter().min().unwrap_or(RowChange::None))
+        let change = if is_one_of_identical { changes.iter().max() } else { changes.iter().min() };
+        Ok(change.copied().unwrap_or(RowChange::None))
     }
 
     fn has_lost_joined_insert(&self, write: &DecodedWrite, key: &WriteTarget) -> Result<bool> {
@@ -178,8 +191,8 @@ impl PathReader<'_> {
             return Ok(());
         }
         let sources = self.rows.get_lineage().list_sources(*version, row)?;
-        for source in sources.iter().filter(|source| !source.is_one_of_identical) {
-            let source = self.read_source(newer, source.row.clone(), &sources)?;
+        for source in self.rows.list_exact_sources(*version, row)? {
+            let source = self.read_source(newer, source, &sources)?;
             path.push(source.clone());
             self.trace_base_row(&source, path)?;
         }
@@ -224,7 +237,9 @@ impl<'a> KeyCheck<'a> {
         };
         let key_writes = self.key_writes.iter().copied().filter(is_unchecked).collect_vec();
         let mut updates = self.list_newest_updates();
-        updates.retain(|it| is_unchecked(it) && it.write.has_base_row());
+        updates.retain(|it| {
+            is_unchecked(it) && (it.write.has_base_row() || self.is_content_column(it.column))
+        });
         let prefixes =
             key_writes.iter().chain(&updates).map(|it| it.get_stamp().ancestors.get_prefix());
         let Some(first_position) = prefixes.min() else { return Ok(()) };
@@ -233,7 +248,7 @@ impl<'a> KeyCheck<'a> {
         let columns = self.table.columns.iter().map(|column| (column.id, column.id)).collect();
         let present = OlderKey { key: self.key.clone(), columns, history: Arc::default() };
         let mut base_path = Vec::new();
-        if !key_writes.is_empty() {
+        if !key_writes.is_empty() || updates.iter().any(|it| !it.write.has_base_row()) {
             reader.trace_base_row(&present, &mut base_path)?;
             self.older_histories = base_path.iter().map(|older| older.history.clone()).collect();
         }
@@ -241,6 +256,10 @@ impl<'a> KeyCheck<'a> {
             let mut path = Vec::new();
             let change = reader.trace_seen_row(write.write, &present, &mut path)?;
             match write.column {
+                // A late insert that meets edited content is another row.
+                Some(_) if !write.write.has_base_row() => {
+                    self.report_base_row(Rule::DifferentRows, write, &base_path)?
+                }
                 Some(column) => self.check_update(write, column, change, &path)?,
                 None if write.write.has_base_row() => {
                     self.check_key_write(write, change, &path, &base_path)?

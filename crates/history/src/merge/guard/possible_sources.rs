@@ -2,50 +2,36 @@
 //!
 //! A redirect compares the bases before and after one entry. So there is none for a commit that precedes
 //! the upgrade, and it says nothing about an author whose own late commits were not in the earlier base.
-//! Nor does it outlast the discarding of its cause. In those cases, any unseen change of a possible source conflicts.
+//! Nor does it outlast the discarding of its cause. In those cases, an unseen change of the
+//! [candidates](Candidates) for the copy's key conflicts. If the key has several, so does any unseen change
+//! that can select another one.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::hash::{BuildHasher, RandomState};
 
-use std::ops::Range;
+use anabranch_migrate::Candidates;
+use anabranch_table::{Key, RowId, SchemaVersion, TableId, TableSchema, diff_rows};
+use itertools::Itertools;
 
-use anabranch_migrate::UntracedSources;
-use anabranch_table::{ColumnId, RowId, SchemaVersion, TableId, TableSchema, Value};
-use itertools::{Either, Itertools};
-
-use super::path::{Cells, PathReader};
-use super::retired_sources::RetiredSources;
+use super::source_changes::{PartialRow, SourceChange, SourcesByVersion};
 use crate::history::get_table;
-use crate::merge::visit_entries;
 use crate::merge::write_check::WriteCheck;
 use crate::stamp::Stamp;
 use crate::timeline::SkippedCopies;
-use crate::{Entry, Result, RowDelta, RowWrite, TableWrites, WriteTarget};
+use crate::{Result, WriteTarget};
 
-enum ChangedRows {
-    Listed(Cells),
-    /// A bulk write to a table of a version, with the columns that matter.
-    Bulk(SchemaVersion, TableId, Vec<ColumnId>, Box<TableWrites>),
-}
+/// The version that a migration creates, and a table into which it inserts copies.
+type CopyTable = (SchemaVersion, TableId);
 
-/// A write or an amendment that may give a copy to another row.
-pub(in crate::merge) struct SourceChange {
-    stamp: Stamp,
-    is_amendment: bool,
-    rows: ChangedRows,
-    /// The key values of the copies that it concerns, or `None` for all.
-    key_values: Option<Vec<Value>>,
-    /// The first position of its entry, if that entry has redirects for the copies.
-    redirect_position: Option<u64>,
-}
-
-/// Finds the changes of the possible sources of copies. It scans the log once for each table.
+/// Finds the changes of the possible sources of copies. For each table, it scans the log once, and the
+/// candidates at most once.
 pub(in crate::merge) struct PossibleSources<'a> {
     check: &'a WriteCheck<'a>,
     /// The authors had every commit below this position.
     first_position: u64,
-    /// By the version that a migration creates, and a table into which it inserts copies.
-    sources: BTreeMap<(SchemaVersion, TableId), UntracedSources>,
-    changes: BTreeMap<(SchemaVersion, TableId), Vec<SourceChange>>,
+    sources: BTreeMap<CopyTable, SourcesByVersion>,
+    changes: BTreeMap<CopyTable, Vec<SourceChange>>,
+    indexes: BTreeMap<CopyTable, Option<CandidateIndex>>,
 }
 
 impl<'a> PossibleSources<'a> {
@@ -60,13 +46,29 @@ impl<'a> PossibleSources<'a> {
         for version in (2..=rows.version.0).map(SchemaVersion) {
             if may_lack_redirects || first_position <= rows.branch.get_first_position(version) {
                 let plan = rows.history.get_plan(rows.branch, version)?;
-                let find_sources = |&table| {
-                    Some(((version, table), plan.get_data_flow().find_untraced_sources(table)?))
-                };
-                sources.extend(plan.schema().tables.keys().filter_map(find_sources));
+                for &table in plan.schema().tables.keys() {
+                    let Some(mut found) = plan.get_data_flow().find_untraced_sources(table) else {
+                        continue;
+                    };
+                    let by_version: &mut SourcesByVersion =
+                        sources.entry((version, table)).or_default();
+                    for older in (1..version.0).rev().map(SchemaVersion) {
+                        by_version.insert(older, found.clone());
+                        if older.0 > 1 {
+                            let plan = rows.history.get_plan(rows.branch, older)?;
+                            found = plan.get_data_flow().trace_sources(found);
+                        }
+                    }
+                }
             }
         }
-        Ok(Self { check, first_position, sources, changes: BTreeMap::new() })
+        Ok(Self {
+            check,
+            first_position,
+            sources,
+            changes: BTreeMap::new(),
+            indexes: BTreeMap::new(),
+        })
     }
 
     /// Returns the tables of the merged version that may have copies without lineage.
@@ -84,8 +86,8 @@ impl<'a> PossibleSources<'a> {
         Ok(tables)
     }
 
-    /// If `author` may have had a copy of another row as the base row `row` of `version`, returns the
-    /// written keys and cells that cause that.
+    /// If `author` may have had a copy of another row where the merged `row` of `version` comes from,
+    /// returns the written keys and cells that cause that.
     pub fn find_causes(
         &mut self,
         version: SchemaVersion,
@@ -108,203 +110,140 @@ impl<'a> PossibleSources<'a> {
         row: &RowId,
         author: &Stamp,
     ) -> Result<Option<Vec<WriteTarget>>> {
-        let (check, rows) = (self.check, self.check.rows);
-        let Some(sources) = self.sources.get(&(version, row.table)) else { return Ok(None) };
-        let key = get_table(&*rows.history.get_schema(rows.branch, version)?, row.table)?
-            .decode_key(&row.key)?;
-        let changes = match self.changes.entry((version, row.table)) {
+        let (check, rows, copies) = (self.check, self.check.rows, (version, row.table));
+        let Some(sources) = self.sources.get(&copies) else { return Ok(None) };
+        let changes = match self.changes.entry(copies) {
             btree_map::Entry::Occupied(entry) => entry.into_mut(),
             btree_map::Entry::Vacant(entry) => {
-                entry.insert(scan_changes(check, version, sources, self.first_position)?)
+                entry.insert(check.scan_changes(version, sources, self.first_position)?)
             }
         };
-        let changes = changes.iter().filter(|it| {
-            it.key_values.as_ref().is_none_or(|all| all.iter().any(|it| key.contains(it)))
-        });
         let view = |stamp: &Stamp| author.includes(stamp);
-        let has_unseen_amendment = changes.clone().any(|it| it.is_amendment && !view(&it.stamp));
-        let last_seen_position =
-            changes.clone().filter(|it| view(&it.stamp)).map(|it| it.stamp.position).max();
-        let lacks_redirect =
-            |it: &&SourceChange| has_unseen_amendment || it.redirect_position <= last_seen_position;
-        check.find_unseen_change(changes.filter(lacks_redirect), author)
-    }
-}
-
-impl WriteCheck<'_> {
-    /// Returns the keys and cells of the first of `changes` that has another status for `author`.
-    pub(in crate::merge) fn find_unseen_change<'c>(
-        &self,
-        changes: impl Iterator<Item = &'c SourceChange>,
-        author: &Stamp,
-    ) -> Result<Option<Vec<WriteTarget>>> {
-        let (view, retired_sources) =
-            (|stamp: &Stamp| author.includes(stamp), &RetiredSources::default());
-        let (rows, paths) = (self.rows, PathReader::for_author(self.rows, retired_sources, author));
-        for change in
-            changes.filter(|it| !view(&it.stamp) && !self.are_acknowledged(&it.stamp, author))
-        {
-            let schema;
-            let all_cells = match &change.rows {
-                ChangedRows::Listed(cells) => Either::Left([Ok(cells.clone())].into_iter()),
-                &ChangedRows::Bulk(version, table, ref columns, ref writes) => {
-                    schema = rows.history.get_schema(rows.branch, version)?;
-                    let deltas = writes.list_deltas(rows.reader.nodes, get_table(&schema, table)?);
-                    Either::Right(deltas.map_ok(move |(key, _)| Cells {
-                        version,
-                        row: RowId { table, key },
-                        columns: columns.clone(),
-                    }))
-                }
+        let find_change = |is_included: &dyn Fn(&SourceChange) -> bool| {
+            let changes = changes.iter().filter(|it| is_included(it));
+            let (seen, unseen): (Vec<_>, Vec<_>) = changes.partition(|it| view(&it.stamp));
+            // An amendment can end the redirect of one entry after another has selected a third row.
+            let has_ended_redirect = unseen.iter().any(|it| it.is_amendment)
+                && !unseen.iter().map(|it| it.redirect_position).all_equal();
+            let last_seen_position = seen.iter().map(|it| it.stamp.position).max();
+            let lacks_redirect = |it: &&SourceChange| {
+                has_ended_redirect || it.redirect_position <= last_seen_position
             };
-            for cells in all_cells {
-                let mut writes = paths.list_writes(&cells?)?;
-                writes.retain(|write| write.differs_in(&view));
-                if !writes.is_empty() {
-                    return Ok(Some(writes.into_iter().map(|write| write.target).collect()));
-                }
+            check.find_unseen_change(unseen.into_iter().filter(lacks_redirect), author)
+        };
+        let (any_causes, previous) =
+            (find_change(&|it| !it.is_additive)?, SchemaVersion(version.0 - 1));
+        let Some(candidates) = &sources[&previous].candidates else { return Ok(any_causes) };
+        if any_causes.is_none() && find_change(&|_| true)?.is_none() {
+            return Ok(None);
+        }
+
+        let schema = rows.history.get_schema(rows.branch, version)?;
+        let table = get_table(&schema, row.table)?;
+        let mut copy = PartialRow::new();
+        copy.extend(table.primary_key.iter().copied().zip(table.decode_key(&row.key)?));
+        if table.content_key.is_some() {
+            rows.branch.require_held_unless_retired(version)?;
+            let is_held = rows.branch.versions.contains_key(&version);
+            let cells = is_held.then(|| rows.history.get_base_row(rows.branch, version, row));
+            let Some(cells) = cells.transpose()?.flatten() else { return Ok(any_causes) };
+            copy.extend(table.columns.iter().map(|column| column.id).zip(cells));
+        }
+        let own_causes = find_change(&|it| it.is_changing_candidates(sources, &copy))?;
+        if own_causes.is_none() && any_causes.is_none() {
+            return Ok(None);
+        }
+        let index = match self.indexes.entry(copies) {
+            btree_map::Entry::Occupied(entry) => entry.into_mut(),
+            btree_map::Entry::Vacant(entry) => {
+                entry.insert(CandidateIndex::build(check, previous, candidates)?)
+            }
+        };
+        let Some(row_count) = index.as_ref().and_then(|it| it.count_equal_rows(candidates, &copy))
+        else {
+            return Ok(own_causes.or(any_causes));
+        };
+        // A group is the same row while one of its members is unchanged.
+        let unseen = changes.iter().filter(|it| !view(&it.stamp));
+        let changed_count: Option<usize> = unseen.map(|it| it.count_members(sources, &copy)).sum();
+        Ok(own_causes.filter(|_| changed_count.is_none_or(|count| count >= row_count)))
+    }
+}
+
+/// The candidates for all keys of one table of copies.
+struct CandidateIndex {
+    hasher: RandomState,
+    /// For each row, a hash of its key cells and one of what tells it from other candidates, in order.
+    entries: Vec<(u64, u64)>,
+}
+
+impl CandidateIndex {
+    /// Reads the rows of `candidates` at `version`, unless a constraint allows only one for each key.
+    /// Returns `None` if that version is retired.
+    fn build(
+        check: &WriteCheck,
+        version: SchemaVersion,
+        candidates: &BTreeSet<Candidates>,
+    ) -> Result<Option<Self>> {
+        let (history, branch) = (check.rows.history, check.rows.branch);
+        let schema = history.get_schema(branch, version)?;
+        let mut index = Self { hasher: RandomState::new(), entries: Vec::new() };
+        for (number, own @ Candidates { key_columns, member_columns, .. }) in
+            candidates.iter().enumerate()
+        {
+            let Some(table) = schema.get_table(own.table) else { continue };
+            let has_same_part = |other: &&Candidates| {
+                other.key_columns.iter().map(|it| it.0).eq(key_columns.iter().map(|it| it.0))
+            };
+            if is_unique(table, own) && candidates.iter().filter(has_same_part).count() == 1 {
+                continue;
+            }
+            branch.require_held_unless_retired(version)?;
+            let Some(state) = branch.versions.get(&version) else { return Ok(None) };
+            let (inputs, tree) =
+                (key_columns.iter().map(|it| it.1).collect_vec(), state.get_head_tree(table.id));
+            for change in diff_rows(history.get_nodes(), table, &Default::default(), &tree) {
+                let change = change?;
+                let Some(row) = change.after else { continue };
+                let key = Key::from_values(table.select_cells(&inputs, &row));
+                let identity = match member_columns {
+                    Some(columns) => Key::from_values(table.select_cells(columns, &row)),
+                    None => change.key,
+                };
+                index
+                    .entries
+                    .push((index.hash_key(own, &key), index.hasher.hash_one((number, identity))));
             }
         }
-        Ok(None)
+        index.entries.sort_unstable();
+        Ok(Some(index))
     }
 
-    /// Returns the changes that the entry at `positions` has made to what the migrations up to the
-    /// merged version read. Any of them can be the cause of a redirect that names none.
-    pub(in crate::merge) fn list_input_changes(
+    fn hash_key(&self, candidates: &Candidates, key: &Key) -> u64 {
+        self.hasher.hash_one((candidates.key_columns.iter().map(|it| it.0).collect_vec(), key))
+    }
+
+    /// Returns the number of interchangeable candidates for the key of `copy`, or `None` if some differ.
+    fn count_equal_rows(
         &self,
-        positions: &Range<u64>,
-    ) -> Result<Vec<SourceChange>> {
-        let (rows, mut sources) =
-            (self.rows, UntracedSources { is_ranked: true, ..UntracedSources::default() });
-        for version in (2..=rows.version.0).map(SchemaVersion) {
-            let plan = rows.history.get_plan(rows.branch, version)?;
-            let data_flow = plan.get_data_flow();
-            for table in
-                plan.previous_schema().tables.values().filter(|it| data_flow.is_input(it.id))
-            {
-                let columns = table.columns.iter().map(|column| column.id);
-                sources
-                    .tables
-                    .entry(table.id)
-                    .or_default()
-                    .extend(columns.filter(|&it| data_flow.is_reading_column(table.id, it)));
-            }
-        }
-        let mut changes = scan_changes(self, rows.version, &sources, positions.start)?;
-        changes.retain(|change| positions.contains(&change.stamp.position));
-        Ok(changes)
+        candidates: &BTreeSet<Candidates>,
+        copy: &PartialRow,
+    ) -> Option<usize> {
+        let count_rows = |candidates: &Candidates| {
+            let values = candidates.key_columns.iter().map(|it| &copy[&it.0]);
+            let hash = self.hash_key(candidates, &Key::from_values(values));
+            let entries = &self.entries[self.entries.partition_point(|it| it.0 < hash)..];
+            let entries = &entries[..entries.partition_point(|it| it.0 == hash)];
+            (entries.first() == entries.last()).then_some(entries.len())
+        };
+        let counts: Option<Vec<_>> = candidates.iter().map(count_rows).collect();
+        Some(counts?.into_iter().min().unwrap_or(0))
     }
 }
 
-/// Returns the changes of `sources` of the migration to `version`, from `first_position` on.
-fn scan_changes(
-    check: &WriteCheck,
-    version: SchemaVersion,
-    sources: &UntracedSources,
-    first_position: u64,
-) -> Result<Vec<SourceChange>> {
-    let (rows, mut changes) = (check.rows, Ok(Vec::new()));
-    let mut add_entry = |entry: &Entry| {
-        if let Ok(found) = &mut changes
-            && let Err(error) = add_changes(check, entry, version, sources, found)
-        {
-            changes = Err(error);
-        }
-    };
-    add_entry(check.entry);
-    visit_entries(rows.reader.nodes, rows.reader.branch, first_position, add_entry)?;
-    changes
-}
-
-fn add_changes(
-    check: &WriteCheck,
-    entry: &Entry,
-    version: SchemaVersion,
-    sources: &UntracedSources,
-    changes: &mut Vec<SourceChange>,
-) -> Result<()> {
-    let rows = check.rows;
-    let is_late = entry.first_position >= rows.branch.get_first_position(version)
-        && entry.upgrades.iter().all(|file| file.version != version);
-    let redirect_position = is_late.then_some(entry.first_position);
-    for (stamp, commit) in entry.list_stamped_commits() {
-        for (index, changeset) in
-            commit.list_affected_changesets().enumerate().filter(|it| it.1.version < version)
-        {
-            let schema = rows.history.get_schema(rows.branch, changeset.version)?;
-            let is_amendment = index >= commit.changesets.len();
-            // Unless rows are ranked, a key passes to another row only if some row loses it.
-            let includes_inserts =
-                sources.is_ranked || sources.key_columns.is_some() || is_amendment;
-            for (id, writes) in &changeset.tables {
-                let Some((selecting, table)) = sources.tables.get(id).zip(schema.get_table(*id))
-                else {
-                    continue;
-                };
-                let mut add_change = |changed_rows, key_values| {
-                    rows.reader.budget.reserve(size_of::<SourceChange>())?;
-                    changes.push(SourceChange {
-                        stamp: stamp.clone(),
-                        is_amendment,
-                        rows: changed_rows,
-                        key_values,
-                        redirect_position,
-                    });
-                    Result::<()>::Ok(())
-                };
-                let TableWrites::Rows(writes) = writes else {
-                    add_change(
-                        ChangedRows::Bulk(
-                            changeset.version,
-                            *id,
-                            selecting.clone(),
-                            Box::new(writes.clone()),
-                        ),
-                        None,
-                    )?;
-                    continue;
-                };
-                for write in writes {
-                    let columns = write.delta.select_written_columns(selecting);
-                    if (write.is_structural() || !columns.is_empty())
-                        && (includes_inserts || !matches!(write.delta, RowDelta::Insert(_)))
-                    {
-                        let columns = if write.is_structural() { Vec::new() } else { columns };
-                        let cells = Cells {
-                            version: changeset.version,
-                            row: RowId { table: *id, key: write.key.clone() },
-                            columns,
-                        };
-                        let is_key_column = |column| {
-                            sources.key_columns.iter().any(|it| it.contains(&(*id, column)))
-                        };
-                        let values = list_values(table, write, is_key_column)?;
-                        add_change(
-                            ChangedRows::Listed(cells),
-                            sources.key_columns.as_ref().map(|_| values),
-                        )?;
-                    }
-                }
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Returns the values that `write` gives to the columns which `is_selected` accepts, or takes from them.
-fn list_values(
-    table: &TableSchema,
-    write: &RowWrite,
-    is_selected: impl Fn(ColumnId) -> bool,
-) -> Result<Vec<Value>> {
-    let (encoded_row, changes) = match &write.delta {
-        RowDelta::Insert(row) | RowDelta::Delete(row) => (Some(row), &[][..]),
-        RowDelta::Update(cells) => (write.get_inserted_bytes(), &cells[..]),
-    };
-    let row = encoded_row.map(|row| table.decode_row(&write.key, row)).transpose()?;
-    let cells = table.columns.iter().map(|column| column.id).zip(row.unwrap_or_default());
-    let changes = changes
-        .iter()
-        .flat_map(|it| [(it.column, it.before.clone()), (it.column, it.after.clone())]);
-    Ok(cells.chain(changes).filter(|it| is_selected(it.0)).map(|it| it.1).collect())
+/// Returns whether no two rows of `table` are `candidates` for one key.
+fn is_unique(table: &TableSchema, candidates: &Candidates) -> bool {
+    let indexes = table.indexes.iter().filter(|index| index.is_unique).map(|index| &index.columns);
+    let is_in_key = |column| candidates.key_columns.iter().any(|it| it.1 == column);
+    indexes.chain([&table.primary_key]).any(|columns| columns.iter().copied().all(is_in_key))
 }

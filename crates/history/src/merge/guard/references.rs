@@ -368,15 +368,19 @@ impl ReferenceCheck<'_> {
             .any(|write| self.keys.unchecked_rows.is_some() || write.differs_in(&is_logged))
     }
 
-    /// Returns whether a late commit may have changed which source a parent's key has.
+    /// Returns whether a late commit may have changed which source a parent's key has, or left it without one.
     fn may_have_other_sources(&self) -> Result<bool> {
-        let rows = self.check.rows;
-        Ok(self.paths.may_lack_older_writes()
-            && rows
-                .history
-                .get_record(rows.branch, rows.version)?
-                .traced_tables
-                .contains(&self.parent.id))
+        let (&RowMerger { history, branch, version, .. }, table) =
+            (self.check.rows, self.parent.id);
+        if !self.paths.may_lack_older_writes() {
+            return Ok(false);
+        }
+        let mut may_differ = history.get_record(branch, version)?.traced_tables.contains(&table);
+        for version in (2..=version.0).map(SchemaVersion) {
+            may_differ = may_differ
+                || history.get_plan(branch, version)?.get_data_flow().can_change_keys(table);
+        }
+        Ok(may_differ)
     }
 
     fn may_table_have_changed(&self) -> Result<bool> {
@@ -555,7 +559,11 @@ impl ReferenceCheck<'_> {
             heads.iter().any(|it| child.columns.iter().all(|&id| it.has_target(Some(id))));
         let heads = heads.into_iter().filter(|it| !(is_updated && it.is_plain_insert()));
         let heads = heads.filter(|write| !write.is_delete()).filter(has_values).cloned();
-        heads.map(|write| paths.rows.find_moved_insert(self.child, write)).collect()
+        heads
+            .map(|write| {
+                paths.rows.get_writes().find_moved_insert(child.version, self.child, write)
+            })
+            .collect()
     }
 
     /// If `author` meant another parent, returns the writes to the two rows that it may lack or had with

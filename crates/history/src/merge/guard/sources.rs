@@ -125,6 +125,14 @@ impl RowMerger<'_> {
         })
     }
 
+    /// Returns the key that the merged `row` had before its key changes at this version.
+    pub(in crate::merge) fn find_first_key(&self, row: &RowId) -> Result<RowId> {
+        let first_position = self.branch.get_first_position(self.version);
+        let paths =
+            PathReader { rows: self, retired_sources: &RetiredSources::default(), first_position };
+        Ok(paths.find_start(self.version, row, &|_| true)?.row)
+    }
+
     /// Returns the rows that the base row `row` of `version` is a copy of, and not its identical rows.
     pub(in crate::merge) fn list_exact_sources(
         &self,

@@ -31,15 +31,8 @@ use self::generator::{Generator, Mix};
 use self::world::{Statistics, World};
 
 /// The histories that `journal/bug-open-oracle-histories.md` describes, each with the kind of its failure.
-const EXPECTED_FAILURES: &[(Mix, u64, &str)] = &[
-    (Mix::HOSTILE, 1933, "Ours cannot win a pull although it has the newest version"),
-    (Mix::HOSTILE, 6434, "the engine misses a conflict of the rule 'base row'"),
-    (Mix::HOSTILE, 10645, "Theirs cannot win a branch merge although it has the newest version"),
-    (Mix::HOSTILE, 12283, "the engine misses a conflict of the rule 'reference'"),
-    (Mix::HOSTILE, 14613, "the engine misses a conflict of the rule 'other row'"),
-    (Mix::HOSTILE, 30566, "two rows have event"),
-    (Mix::RESOLUTIONS, 13902, "the engine misses a conflict of the rule 'undone'"),
-];
+const EXPECTED_FAILURES: &[(Mix, u64, &str)] =
+    &[(Mix::HOSTILE, 10645, "Theirs cannot win a branch merge although it has the newest version")];
 
 const ACTION_COUNT: u64 = 50;
 const MAX_PRINTED_FAILURE_COUNT: usize = 100;

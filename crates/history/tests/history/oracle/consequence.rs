@@ -100,7 +100,9 @@ impl Oracle {
         let is_harmless = |row: &VersionedRow| {
             let older = after.heads.iter().filter(|(at, _)| **at < row.0);
             let older = older.flat_map(|(&at, rows)| rows.keys().map(move |it| (at, it.clone())));
-            let mut copies = older.filter(|it| self.is_copy(&after, it, row)).chain([row.clone()]);
+            let mut copies = older
+                .filter(|it| is_written(&after, &[it.clone()].into(), row))
+                .chain([row.clone()]);
             trace_both(&after, row).is_some_and(|both| {
                 !both.1[1].is_empty()
                     && (has_ordinal(&both) || copies.any(|it| has_moved_parent(&it)))

@@ -47,6 +47,8 @@ pub struct RowWrite {
     pub relative_columns: BTreeSet<ColumnNumber>,
     /// Whether a statement moved the row that had this key to another key.
     pub is_former_key: bool,
+    /// The key from which a statement moved the written row.
+    pub former_key: Option<Vec<anabranch_table::Value>>,
     /// Whether the write is a reinsert or a part of a key change.
     pub replaces_row: bool,
 }

@@ -46,6 +46,25 @@ impl Oracle {
         redirected
     }
 
+    /// Follows `row` of `version` back through the key changes of `commits`.
+    fn find_first_key(&self, commits: &CommitSet, version: u32, row: &RowName) -> RowName {
+        let (writes, mut row, mut seen) =
+            (self.collect_writes(commits, version), row.clone(), commits);
+        loop {
+            let earlier = writes.get(&row).into_iter().flatten();
+            let earlier = earlier.filter(|it| {
+                it.write.kind != WriteKind::Update && seen.contains(&it.commit.number)
+            });
+            let mut heads = find_heads(earlier).into_iter();
+            let Some((key, commit)) =
+                heads.find_map(|it| Some((it.write.former_key.clone()?, it.commit)))
+            else {
+                return row;
+            };
+            (row.1, seen) = (key, &commit.ancestors);
+        }
+    }
+
     /// Returns whether `seen` of `version`, as `author` had it, is `current` among `commits`.
     fn is_same_row(
         &self,
@@ -54,6 +73,10 @@ impl Oracle {
         version: u32,
         [seen, current]: [&RowName; 2],
     ) -> bool {
+        let (seen, current) = (
+            &self.find_first_key(&author.list_seen(), version, seen),
+            &self.find_first_key(commits, version, current),
+        );
         if version == 1 {
             return seen == current;
         }

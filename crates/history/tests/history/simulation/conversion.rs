@@ -48,7 +48,8 @@ impl Checker {
             kind,
             cells,
             relative_columns: read_columns.map(|&id| get_number(id)).collect(),
-
+            former_key: (write.original_key.as_ref().filter(|_| write.kind.is_key_update()))
+                .map(|key| definition.decode_key(key).unwrap()),
             is_former_key: write.kind == anabranch_history::WriteKind::FormerKey,
             replaces_row: write.kind.is_reusing_key(),
         }

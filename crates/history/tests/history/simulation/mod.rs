@@ -31,6 +31,7 @@ use rand::{RngExt, SeedableRng};
 use self::checker::{Checker, Statistics};
 use self::remote::Remote;
 use self::replica::Replica;
+pub use self::replica::find_tips;
 use crate::fixture::{create_file, create_history, create_upgrade, merge};
 use crate::oracle::CommitSet;
 
@@ -265,37 +266,13 @@ impl Simulation {
     }
 }
 
-/// The seeds that `journal/bug-open-generated-histories.md` describes, each with a part of its panic message.
-const EXPECTED_FAILURES: &[(usize, &str)] = &[
-    (385, "redirects [((2, (5, [Integer(1)])), 9)]"),
-    (1122, "the consequences are {}, expected"),
-    (1629, "left: {Conflict { kind: Cell, rows: {(1, [Uuid([78, 200"),
-];
-
-#[test]
-fn histories_that_meet_open_bugs_still_fail() {
-    for &(seed, expected) in EXPECTED_FAILURES {
-        let panic = catch_unwind(|| Simulation::new(seed).run()).err();
-        let message = panic.and_then(|it| it.downcast::<String>().ok()).unwrap_or_default();
-        assert!(
-            message.contains(expected),
-            "seed {seed} ends with {message:?}, expected {expected:?}"
-        );
-    }
-}
-
 #[test]
 fn random_histories_match_the_oracle() {
     let thread_count =
         std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
     let has_failed = AtomicBool::new(false);
     let run_seeds = |offset: usize| -> Vec<_> {
-        let is_expected_failure =
-            |seed| get_seeds().len() > 1 && EXPECTED_FAILURES.iter().any(|it| it.0 == seed);
-        let seeds = get_seeds()
-            .skip(offset)
-            .step_by(thread_count)
-            .filter(|&seed| !is_expected_failure(seed));
+        let seeds = get_seeds().skip(offset).step_by(thread_count);
         let run_seed = |seed| {
             let result = catch_unwind(|| Simulation::new(seed).run());
             has_failed.fetch_or(result.is_err(), Ordering::Relaxed);

@@ -1,0 +1,213 @@
+//! The input rows that compete for the key of a copy, where the lineage does not tell which one it has.
+//!
+//! The *candidates* of a key are the rows that have its values. A copy passes to another row only if its
+//! candidates change, or if it has several and a change selects another one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_table::{ColumnId, TableId};
+use itertools::Itertools;
+
+use crate::DataFlow;
+use crate::analysis::Expansion;
+use crate::data_flow::list_selecting_inputs;
+use crate::identity::RowIdentity;
+use crate::step::{CollisionRule, Operation, Producer, Regroup, Rewrite, Step};
+
+/// What decides the sources of the copies in one output table.
+#[derive(Clone, Default)]
+pub struct UntracedSources {
+    /// The columns that can select a source, for each table whose rows can.
+    pub tables: BTreeMap<TableId, BTreeSet<ColumnId>>,
+    /// Those of `tables` in which an inserted row can displace a source.
+    pub displacing_tables: BTreeSet<TableId>,
+    /// `None` if any row may be a candidate for any key.
+    pub candidates: Option<BTreeSet<Candidates>>,
+}
+
+/// The rows of one input table that can supply a part of the key of a copy.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Candidates {
+    /// The input table.
+    pub table: TableId,
+    /// Pairs of a column of the copy's key and the input column that it equals.
+    pub key_columns: Vec<(ColumnId, ColumnId)>,
+    /// If the copy is a group, the columns in which its members must be equal to be interchangeable.
+    pub member_columns: Option<Vec<ColumnId>>,
+    /// Whether the key has a position in a list, which an update of the candidate can shift.
+    pub is_positional: bool,
+}
+
+impl DataFlow<'_> {
+    /// Describes the copies in the output `table` that have no lineage, or whose keys have a position. A
+    /// group that copies nothing but its key is identified by that key, and is no copy.
+    pub fn find_untraced_sources(self, table: TableId) -> Option<UntracedSources> {
+        let mut sources = UntracedSources { candidates: Some([].into()), ..Default::default() };
+        let elements = self.find_positional_key(table).map(|key| key.elements);
+        let (output, steps) =
+            (self.schema.get_table(table)?, self.list_writing_steps().collect_vec());
+        let key = output.content_key.as_ref().map_or(&output.primary_key, |it| &it.source_columns);
+        let mut keeps_keys = true;
+        for &step in steps.iter().rev() {
+            sources.trace_step(step, self.steps);
+            let is_output = step.table.id == table;
+            if step.is_insert() && self.list_dependents(step.table.id).contains(&table) {
+                for producer in step.list_producers() {
+                    sources.add_producer(
+                        step,
+                        producer,
+                        elements.is_some(),
+                        is_output && keeps_keys,
+                    );
+                }
+            }
+            keeps_keys &= !is_output
+                || match &step.operation {
+                    Operation::Rewrite(it) => {
+                        !it.assigned_columns.iter().any(|it| key.contains(it))
+                    }
+                    _ => step.is_insert(),
+                };
+        }
+        sources.tables.retain(|&table, _| self.previous_schema.get_table(table).is_some());
+        (!sources.tables.is_empty()).then_some(sources)
+    }
+
+    /// Returns what decides `sources`, which belong to a later migration, in the input of this one.
+    pub fn trace_sources(self, mut sources: UntracedSources) -> UntracedSources {
+        for step in self.list_writing_steps().collect_vec().into_iter().rev() {
+            // The rows that this migration removes were candidates too.
+            if sources.trace_step(step, self.steps) {
+                sources.candidates = None;
+            }
+        }
+        sources
+    }
+}
+
+impl UntracedSources {
+    fn add_inputs(&mut self, step: &Step, producer: &Producer, copied_tables: &BTreeSet<TableId>) {
+        let is_colliding = matches!(
+            step.operation,
+            Operation::Regroup(Regroup {
+                on_collision: CollisionRule::Ignore | CollisionRule::Replace,
+                ..
+            })
+        );
+        for (table, count) in producer.references.iter().map(|it| it.table).counts() {
+            self.tables.entry(table).or_default();
+            let is_joined = count > 1 && !producer.query.as_ref().is_some_and(|it| it.is_recursive);
+            if is_colliding || is_joined || producer.is_ranking() || !copied_tables.contains(&table)
+            {
+                self.displacing_tables.insert(table);
+            }
+        }
+    }
+
+    fn add_columns(&mut self, columns: Vec<(TableId, ColumnId)>) {
+        for (table, column) in columns {
+            self.tables.entry(table).or_default().insert(column);
+        }
+    }
+
+    /// Adds the copies that `producer` inserts. `has_final_keys` states that the output has their keys.
+    fn add_producer(
+        &mut self,
+        step: &Step,
+        producer: &Producer,
+        is_positional: bool,
+        has_final_keys: bool,
+    ) {
+        let identity = RowIdentity::new(step, producer);
+        let is_element = |index: &usize| {
+            let provenance = producer.get_provenance(step, &producer.cells[*index]);
+            provenance.expansion != Expansion::None || provenance.is_computed
+        };
+        let is_group = identity.is_grouped && identity.own_cells.is_empty();
+        if !is_positional && (identity.tables.is_empty() || (is_group && !producer.is_ranking())) {
+            return;
+        }
+        let elements = (0..producer.cells.len()).filter(|it| is_positional && is_element(it));
+        let elements = elements.map(|index| step.table.columns[index].id).collect_vec();
+        self.add_columns(list_selecting_inputs(step, producer, |it| elements.contains(&it)));
+        let copied_tables = identity.tables.iter().copied().chain(producer.origin.get_table());
+        self.add_inputs(step, producer, &copied_tables.collect());
+
+        let found = list_candidates(step, producer, &identity, is_positional);
+        match self.candidates.as_mut().zip(found.filter(|_| has_final_keys)) {
+            Some((candidates, found)) => candidates.extend(found),
+            None => self.candidates = None,
+        }
+    }
+
+    /// Adds what decides the result of the earlier `step`, and returns whether that affects the sources.
+    fn trace_step(&mut self, step: &Step, steps: &[Step]) -> bool {
+        let Some(columns) = self.tables.get(&step.table.id).cloned() else { return false };
+        if let Operation::MapKeys { rekey_step } = step.operation {
+            self.tables.entry(steps[rekey_step].table.id).or_default();
+        }
+        let keeps_candidates = match &step.operation {
+            Operation::Rewrite(Rewrite { deletes: true, .. }) => true,
+            Operation::Rewrite(Rewrite { assigned_columns, .. }) => {
+                if !assigned_columns.iter().any(|column| columns.contains(column)) {
+                    return false;
+                }
+                let own = self.candidates.iter().flatten().filter(|it| it.table == step.table.id);
+                !own.flat_map(|it| &it.key_columns).any(|it| assigned_columns.contains(&it.1))
+            }
+            _ => self.candidates.iter().flatten().all(|it| it.table != step.table.id),
+        };
+        self.candidates.take_if(|_| !keeps_candidates);
+        let is_displacing = self.displacing_tables.contains(&step.table.id);
+        for producer in step.list_producers() {
+            self.add_columns(list_selecting_inputs(step, producer, |it| columns.contains(&it)));
+            let source = producer.origin.get_table().filter(|_| !is_displacing);
+            self.add_inputs(step, producer, &source.into_iter().collect());
+        }
+        true
+    }
+}
+
+/// Returns the candidates for each part of the keys of `producer`, unless some part has no plain column.
+fn list_candidates(
+    step: &Step,
+    producer: &Producer,
+    identity: &RowIdentity,
+    is_positional: bool,
+) -> Option<Vec<Candidates>> {
+    let key =
+        producer.content_key.as_ref().map_or(&step.table.primary_key, |it| &it.source_columns);
+    let trace_cell = |index: usize| producer.get_provenance(step, &producer.cells[index]);
+    let is_ranked = |index: usize| !producer.references[index].ranking_columns.is_empty();
+    let mut inputs = (0..producer.cells.len()).flat_map(|index| trace_cell(index).columns);
+    if inputs.any(|(index, _)| is_ranked(index) && !identity.references.contains(&index)) {
+        return None;
+    }
+    let has_source_keys = producer.query.as_ref().is_some_and(|it| it.source_keys.is_some());
+    let mut found = Vec::new();
+    for (index, reference) in producer.references.iter().enumerate() {
+        let (table, mut key_columns) = (&step.input_schema.tables[&reference.table], Vec::new());
+        for cell_index in step.table.get_column_indexes(key) {
+            let (provenance, target) = (trace_cell(cell_index), &step.table.columns[cell_index]);
+            if !provenance.is_computed
+                && provenance.expansion == Expansion::None
+                && let Ok(input) =
+                    provenance.columns.iter().filter(|it| it.0 == index).exactly_one()
+                && table.get_column(input.1)?.column_type == target.column_type
+            {
+                key_columns.push((target.id, input.1));
+            }
+        }
+        if !key_columns.is_empty() {
+            let cells = identity.own_cells.iter().flat_map(|&cell| trace_cell(cell).columns);
+            let columns = cells.filter(|it| it.0 == index).map(|it| it.1);
+            let columns = columns.chain(reference.selecting_columns.iter().copied());
+            let is_group = identity.is_grouped && !has_source_keys && !is_positional;
+            let member_columns = is_group.then(|| columns.sorted().dedup().collect());
+            found.push(Candidates { table: table.id, key_columns, member_columns, is_positional });
+        }
+    }
+    let has_candidates = |table: &TableId| found.iter().any(|it| it.table == *table);
+    let source = producer.origin.get_table().filter(|_| is_positional);
+    identity.tables.iter().chain(&source).all(has_candidates).then_some(found)
+}

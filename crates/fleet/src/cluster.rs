@@ -111,9 +111,16 @@ impl Cluster {
         node_count: usize,
         uses_tls: bool,
     ) -> Result<Self> {
-        let directory = directories.work.path().join("cluster");
-        let addresses = (0..node_count).map(|_| find_free_address());
-        let addresses = addresses.collect::<Result<Vec<_>>>()?.join(",");
+        Self::create_at(product, directories, &find_free_addresses(node_count)?, uses_tls)
+    }
+
+    fn create_at(
+        product: &Product,
+        directories: &RunDirectories,
+        addresses: &[String],
+        uses_tls: bool,
+    ) -> Result<Self> {
+        let (directory, addresses) = (directories.work.path().join("cluster"), addresses.join(","));
         let mut arguments =
             vec!["cluster", "init", "--data", convert_path(&directory)?, "--addresses", &addresses];
         arguments.extend(uses_tls.then_some("--tls"));
@@ -176,10 +183,23 @@ impl Cluster {
         directories: &RunDirectories,
         node_count: usize,
     ) -> Result<Self> {
-        let mut cluster = Self::create(product, directories, node_count, false)?;
-        cluster.start_nodes()?;
-        cluster.wait_for_voters(ELECTION_TIMEOUT)?;
-        Ok(cluster)
+        Self::create(product, directories, node_count, false)?.start_voters()
+    }
+
+    /// Like [`Self::start`] with TLS, on `addresses` or else on three free ones.
+    pub fn start_with_tls(
+        product: &Product,
+        directories: &RunDirectories,
+        addresses: &[String],
+    ) -> Result<Self> {
+        let addresses = if addresses.is_empty() { &find_free_addresses(3)? } else { addresses };
+        Self::create_at(product, directories, addresses, true)?.start_voters()
+    }
+
+    fn start_voters(mut self) -> Result<Self> {
+        self.start_nodes()?;
+        self.wait_for_voters(ELECTION_TIMEOUT)?;
+        Ok(self)
     }
 
     /// Returns the CPU time that each node's process has consumed, or 0 where it is unknown.
@@ -249,6 +269,10 @@ impl Cluster {
         progress.print_message(format_args!("Restarting node {old_leader}"));
         self.start_nodes()
     }
+}
+
+fn find_free_addresses(count: usize) -> Result<Vec<String>> {
+    (0..count).map(|_| find_free_address()).collect()
 }
 
 /// Returns a free loopback address below the ephemeral range, so that no outgoing connection

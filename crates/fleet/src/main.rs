@@ -14,6 +14,7 @@ mod postgres_peer;
 mod process;
 mod procfs;
 mod product;
+mod queue;
 mod random;
 mod record;
 mod rekey;
@@ -81,6 +82,8 @@ enum Command {
     Throughput(throughput::ThroughputOptions),
     /// Time a replicated write of one row, in turn with PostgreSQL
     Postgres(postgres_peer::PostgresOptions),
+    /// Let agents take issues from one queue, check every answer, and measure claims a second
+    Queue(queue::QueueOptions),
     /// Measure this machine's process start, network, hashing, compression and disk
     Roofline(roofline::RooflineOptions),
     /// Measure sync latency, memory and disk use over a million commits
@@ -171,6 +174,10 @@ fn run_command(arguments: Arguments) -> Result<bool> {
                 report => print!("{report}"),
             }
         }
+        Some(Command::Queue(options)) => match queue::measure_queue(&options, &find_product()?)? {
+            report if prints_json => println!("{}", serde_json::to_string(&report)?),
+            report => print!("{report}"),
+        },
         Some(Command::Roofline(options)) => roofline::measure_primitives(options)?,
         Some(Command::Soak(options)) => match soak::run_soak(&options, &find_product()?)? {
             report if prints_json => println!("{}", serde_json::to_string(&report)?),

@@ -1,7 +1,7 @@
 //! `fleet postgres`: a replicated write of one row, in turn on the product and on PostgreSQL.
 
 use std::io::{BufRead, BufReader};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
@@ -114,7 +114,9 @@ pub fn compare_with_postgres(
     // Several hosts may use one primary at the same time.
     let table = format!("writes_{}", get_time());
     let definition = format!("CREATE TABLE {table} (id INTEGER PRIMARY KEY, body TEXT NOT NULL)");
-    let mut postgres = connect_to_primary(options)?;
+    let address =
+        PostgresAddress { url: &options.postgres_url, ca_file: &options.postgres_ca_file };
+    let mut postgres = address.connect_to_primary()?;
     query_value(&mut postgres, &definition)?;
     product.execute_command(&["init", convert_path(&get_path("creator"))?])?;
     let creator = product.with_clone_directory(&get_path("creator"));
@@ -126,7 +128,8 @@ pub fn compare_with_postgres(
     let start_daemon =
         || Process::spawn(clone.create_command(&["fetch", "--follow"]).stdout(Stdio::null()));
     let mut daemon = options.has_fetch_daemon.then(start_daemon).transpose()?;
-    let (_server, serve) = start_server(&clone)?;
+    let (_server, config) = start_server(&clone, 1)?;
+    let serve = config.connect(NoTls)?;
     let help = Process::spawn_piped(&mut product.create_command(&["sql", "--help"]))?;
     let has_sync_option = String::from_utf8(help.collect_output(&[])?.stdout)?.contains("--sync");
     let mut writers = Writers { options, clone, has_sync_option, serve, postgres };
@@ -203,46 +206,57 @@ impl Writers<'_> {
     }
 }
 
-/// Connects with TLS, and fails unless a commit waits for one of two standbys to sync its disk.
-#[expect(deprecated, reason = "the product's connections use the same provider")]
-fn connect_to_primary(options: &PostgresOptions) -> Result<Client> {
-    let PostgresOptions { postgres_url, postgres_ca_file, .. } = options;
-    let mut roots = RootCertStore::empty();
-    let certificate = CertificateDer::from_pem_file(postgres_ca_file);
-    roots.add(certificate.with_context(|| format!("reading {}", postgres_ca_file.display()))?)?;
-    let tls =
-        ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-    let client = postgres_url
-        .parse::<Config>()?
-        .ssl_mode(SslMode::Require)
-        .connect(MakeRustlsConnect::new(tls));
-    let mut client = client.context("connecting to --postgres-url")?;
-    for (query, expected) in [
-        ("SHOW fsync", "on"),
-        ("SHOW synchronous_commit", "on"),
-        ("SHOW synchronous_standby_names", STANDBY_SETTING),
-        ("SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'", "2"),
-    ] {
-        let actual = query_value(&mut client, query)?;
-        ensure!(
-            actual == expected,
-            "`{query}` gives {actual:?} on PostgreSQL; expected {expected:?}"
-        );
-    }
-    Ok(client)
+/// A primary, and the certificate that its own must be or be signed by.
+#[derive(Clone, Copy)]
+pub struct PostgresAddress<'a> {
+    pub url: &'a str,
+    pub ca_file: &'a Path,
 }
 
-/// Starts `serve` on a loopback port, and connects to it.
-fn start_server(clone: &Product) -> Result<(Process, Client)> {
+impl PostgresAddress<'_> {
+    /// Connects with TLS, and fails unless a commit waits for one of two standbys to sync its disk.
+    #[expect(deprecated, reason = "the product's connections use the same provider")]
+    pub fn connect_to_primary(self) -> Result<Client> {
+        let Self { url: postgres_url, ca_file: postgres_ca_file } = self;
+        let mut roots = RootCertStore::empty();
+        let certificate = CertificateDer::from_pem_file(postgres_ca_file);
+        roots
+            .add(certificate.with_context(|| format!("reading {}", postgres_ca_file.display()))?)?;
+        let tls =
+            ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(roots)
+                .with_no_client_auth();
+        let client = postgres_url
+            .parse::<Config>()?
+            .ssl_mode(SslMode::Require)
+            .connect(MakeRustlsConnect::new(tls));
+        let mut client = client.context("connecting to --postgres-url")?;
+        for (query, expected) in [
+            ("SHOW fsync", "on"),
+            ("SHOW synchronous_commit", "on"),
+            ("SHOW synchronous_standby_names", STANDBY_SETTING),
+            ("SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'", "2"),
+        ] {
+            let actual = query_value(&mut client, query)?;
+            ensure!(
+                actual == expected,
+                "`{query}` gives {actual:?} on PostgreSQL; expected {expected:?}"
+            );
+        }
+        Ok(client)
+    }
+}
+
+/// Starts `serve` on a loopback port, and returns the settings of a connection to it.
+pub fn start_server(clone: &Product, max_connection_count: usize) -> Result<(Process, Config)> {
     #[derive(Deserialize)]
     struct Announcement {
         url: String,
         password: String,
     }
     let mut command = clone.create_command(&["serve", "--listen", "127.0.0.1:0", "--json"]);
+    command.args(["--max-connections", &max_connection_count.to_string()]);
     let mut server =
         Process::spawn(command.env_remove("ANABRANCH_SQL_PASSWORD").stdout(Stdio::piped()))?;
     let mut line = String::new();
@@ -250,12 +264,11 @@ fn start_server(clone: &Product) -> Result<(Process, Client)> {
         .read_line(&mut line)?;
     let Announcement { url, password } =
         serde_json::from_str(&line).with_context(|| format!("`serve` printed {line:?}"))?;
-    let client = url.parse::<Config>()?.password(password).connect(NoTls)?;
-    Ok((server, client))
+    Ok((server, url.parse::<Config>()?.password(password).clone()))
 }
 
 /// Runs `sql` in one round trip. Returns the first cell of its result, or the empty text.
-fn query_value(client: &mut Client, sql: &str) -> Result<String> {
+pub fn query_value(client: &mut Client, sql: &str) -> Result<String> {
     let messages = client.simple_query(sql).with_context(|| format!("running `{sql}`"))?;
     let value = messages.iter().find_map(|message| match message {
         SimpleQueryMessage::Row(row) => row.get(0),

@@ -230,7 +230,8 @@ fn script_that_breaks_the_staged_migration_fails_alone() {
 
 #[test]
 fn repeated_request_returns_the_same_rows_after_a_failover_a_restart_and_an_upgrade() {
-    let mut remote = Remote::start_on(TestCluster::start(3), &TRACKER_MIGRATIONS, TRACKER_ROWS);
+    let mut remote =
+        Remote::start_on(TestCluster::start_for_failover(), &TRACKER_MIGRATIONS, TRACKER_ROWS);
     let [clone, after_failover, after_restart, after_upgrade] =
         create_request_in_doubt(&mut remote);
     assert!(clone.get_status().unwrap().has_request_in_doubt);

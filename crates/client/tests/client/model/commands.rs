@@ -103,19 +103,7 @@ pub fn write_row(
             row = absent.map_or(format!("i{id}"), str::to_owned);
             let views = if selector.is_multiple_of(3) { 0 } else { 4i64.pow(exponent) };
             let key = format_key(connection, "issues", &row);
-            let head = &mut user.clone.connect_sql_at("HEAD").unwrap();
-            let head = Contents::read(head, &mut user.record.names_by_key)?;
-            let is_identical = |cells: &BTreeMap<String, i64>| {
-                cells["views"] == views
-                    && cells.keys().all(|it| it == "views" || has_notes && it == "note")
-            };
-            if head.rows.get(&row).is_some_and(is_identical) {
-                user.record.ledger.record_replacement(
-                    id,
-                    &row,
-                    &(&contents.receipts - &head.receipts),
-                );
-            }
+            user.record.ledger.inserted_views.insert(id, views);
             let applied = user.clone.get_migration_status().unwrap().applied;
             let rekey = Migration::RekeyIssues { uses_title: true };
             if applied.iter().any(|(file, _)| file.text == rekey.get_text()) {
@@ -156,6 +144,8 @@ pub fn write_row(
             )
         }
         Edit::Set("note") if has_notes => {
+            let found = connection.query(&format!("SELECT 1 FROM notes WHERE name = '{row}'"), &[]);
+            user.record.ledger.note_inserts.extend(found.unwrap().rows.is_empty().then_some(id));
             user.record.ledger.note_updates.insert(id);
             sql += &format!(" INSERT INTO notes VALUES ('{row}', {id}) ON CONFLICT DO NOTHING;")
         }
@@ -174,7 +164,7 @@ pub fn write_row(
         commit_message: should_commit.then_some(&message),
         ..ScriptOptions::default()
     };
-    let committed = user.read_committed_receipts()?;
+    let committed = user.read_head()?;
     run_script(user.clone, &sql, options)
         .map_err(|error| format!("unexpected error: {sql}: {error}"))?;
     user.record_net_changes(&committed)
@@ -290,7 +280,7 @@ pub fn reset_branch(user: &mut User, selector: usize, is_hard: bool) -> Result<(
         return Err(format!("reset changed rows: {before:?} became {after:?}"));
     }
     user.record.ledger.withdrawn.extend(before.receipts.difference(&after.receipts));
-    let committed = user.read_committed_receipts()?;
+    let committed = user.read_head()?;
     user.record_net_changes(&committed)
 }
 

@@ -10,13 +10,16 @@ use anabranch_client::{
 use super::Counts;
 use super::action::{Action, CLONE_COUNT, Command, Plan, Resolution};
 use super::commands::*;
-use super::schema::{Contents, INITIAL_ROWS, INITIAL_SCHEMA, Migration};
+use super::ledger::FIRST_STATEMENT_ID;
+use super::schema::{Contents, INITIAL_ROWS, INITIAL_SCHEMA, Migration, WriteId};
 use super::user::{Record, User};
 use crate::support::{Remote, SWITCH, TestClone};
 
 pub struct Outcome {
     pub contents: Contents,
     pub conflicted_rows: BTreeSet<(i64, String)>,
+    /// The writes that resolutions have discarded and restored, and the values that its statements have written.
+    pub decisions: ([BTreeSet<WriteId>; 2], BTreeSet<(String, Option<i64>)>),
     pub counts: Counts,
     transcript: String,
 }
@@ -62,10 +65,17 @@ impl Fleet {
         };
         let result = plan.actions.iter().try_for_each(|action| fleet.run_action(*action));
         let result = result.and_then(|()| fleet.converge());
-        let Record { conflicted_rows, counts, transcript, .. } = fleet.record;
+        let Record { conflicted_rows, counts, transcript, mut ledger, returned, .. } = fleet.record;
         let transcript = transcript.join("\n");
         result.map_err(|failure| format!("{failure}\n{transcript}"))?;
-        Ok(Outcome { contents: fleet.state.contents, conflicted_rows, counts, transcript })
+        // One conflict can need a statement at each of several versions.
+        let mut contents = fleet.state.contents;
+        contents.receipts.retain(|&id| id < FIRST_STATEMENT_ID);
+        ledger.overruled.retain(|&id| id < FIRST_STATEMENT_ID);
+        let statements = ledger.writes.split_off(&FIRST_STATEMENT_ID).into_values();
+        let decisions =
+            ([ledger.overruled, returned], statements.map(|it| (it.row, it.value)).collect());
+        Ok(Outcome { contents, conflicted_rows, decisions, counts, transcript })
     }
 
     /// Delivers all work, and checks that every clone then has the remote's rows.
@@ -168,12 +178,31 @@ impl Fleet {
             }
             Command::Retire { is_forced } => self.retire_version(is_forced),
         }
+        self.record_conversions(action.clone, version)?;
         self.observer.migrate_from_remote();
         self.observer.try_sync().map_err(|error| format!("stranded observer: {error}"))?;
         let connection = &mut self.observer.connect_sql().unwrap();
         self.state.contents = Contents::read(connection, &mut self.record.names_by_key)?;
         self.state.acknowledged.extend(&self.state.contents.receipts);
         self.record.ledger.check_contents(&self.state.contents, &self.state.acknowledged)
+    }
+
+    /// Records the version of the uncommitted writes of a clone, if it has migrated from `old_version`.
+    fn record_conversions(
+        &mut self,
+        index: usize,
+        old_version: SchemaVersion,
+    ) -> Result<(), String> {
+        let (clone, record) = (&self.clones[index], &mut self.record);
+        let version = clone.get_status().unwrap().schema_version;
+        if version > old_version {
+            let [current, head] = [clone.connect_sql(), clone.connect_sql_at("HEAD")]
+                .map(|it| Contents::read(&mut it.unwrap(), &mut record.names_by_key));
+            for id in current?.receipts.difference(&head?.receipts) {
+                record.ledger.writes.entry(*id).and_modify(|it| it.newest_version = version.0);
+            }
+        }
+        Ok(())
     }
 
     fn apply_migration(&mut self, migration: Migration) {
@@ -208,9 +237,8 @@ impl Fleet {
                     (&self.state.contents, &mut self.record.ledger);
                 let is_spam =
                     |row| rows.get(row).is_some_and(|cells| cells.get("is_spam") == Some(&1));
-                ledger
-                    .overruled
-                    .extend(receipts.iter().filter(|id| is_spam(&ledger.writes[id].row)));
+                ledger.dropped.extend(receipts.iter().filter(|id| is_spam(&ledger.writes[id].row)));
+                ledger.overruled.extend(&ledger.dropped);
             }
         }
         Ok(())

@@ -7,11 +7,14 @@ use super::schema::{Contents, WriteId};
 /// Each increment adds its own power of 4, so a total shows how often each one counts.
 pub const MAX_INCREMENT_COUNT: u32 = 30;
 
+/// The writes of `resolve --sql` have IDs from this one on.
+pub const FIRST_STATEMENT_ID: WriteId = 1002;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Effect {
     Insert,
     Delete,
-    /// Sets this column to the write's ID.
+    /// Sets this column to [`Write::value`].
     Set(&'static str),
     /// Adds 4 to this power to `views`.
     Increment(u32),
@@ -21,9 +24,13 @@ pub enum Effect {
 pub struct Write {
     pub row: String,
     pub effect: Effect,
+    /// The write's ID, unless a statement of `resolve --sql` repeats the value of a side.
+    pub value: Option<i64>,
     /// The writes that its clone had.
     pub seen: BTreeSet<WriteId>,
     pub version: u32,
+    /// The newest version to which a migration may have converted it while it was uncommitted.
+    pub newest_version: u32,
     /// Whether it deletes a row that only an uncommitted insert made, so that neither is committed.
     pub cancels_insert: bool,
 }
@@ -43,8 +50,8 @@ pub struct Ledger {
     pub writes: BTreeMap<WriteId, Write>,
     /// The writes that lost a resolution, or that a migration was meant to remove.
     pub overruled: BTreeSet<WriteId>,
-    /// The discarded updates whose values `resolve --sql` has written to the winning row.
-    pub repeated: BTreeSet<WriteId>,
+    /// The latter.
+    pub dropped: BTreeSet<WriteId>,
     /// The transactions that a user reverted or reset, or was told to repeat.
     pub withdrawn: BTreeSet<WriteId>,
     /// The reverted writes whose revert lost a resolution. They count again, without their receipts.
@@ -52,15 +59,19 @@ pub struct Ledger {
     /// The deletes of issues that also deleted a row of `notes`. No foreign key relates the two
     /// rows, so a resolution that restores the issue does not restore its note.
     pub note_deletions: BTreeSet<WriteId>,
-    /// Those of them whose commit inserts that row of `notes` again, and so does not delete it.
+    /// Those of them that do not delete that row, because their commit inserts it again or a choice has restored it.
     pub replaced_notes: BTreeSet<WriteId>,
     /// The updates of a row of `notes`. A conflict of another table does not concern them.
     pub note_updates: BTreeSet<WriteId>,
+    /// Those of them that found no such row, and inserted it.
+    pub note_inserts: BTreeSet<WriteId>,
     /// The deletes of issues that had a title.
     pub titled_deletes: BTreeSet<WriteId>,
     /// The inserts of issues whose key is derived from their name and their absent title. No issue
     /// with a title has that key.
     pub untitled_inserts: BTreeSet<WriteId>,
+    /// The inserts of issues, each with its value of `views`.
+    pub inserted_views: BTreeMap<WriteId, i64>,
     /// The claims that failed.
     pub refused: BTreeSet<WriteId>,
 }
@@ -71,11 +82,22 @@ pub fn is_within(row: &str, parent: &str) -> bool {
 }
 
 impl Ledger {
-    /// Records that the insert `id` and the `uncommitted` deletes of `row` restore an identical row, which is no write.
-    pub fn record_replacement(&mut self, id: WriteId, row: &str, uncommitted: &BTreeSet<WriteId>) {
-        let is_delete =
-            |id: &&WriteId| self.writes[id].effect == Effect::Delete && self.writes[id].row == row;
-        self.overruled.extend(uncommitted.iter().filter(is_delete).chain([&id]));
+    /// Records each `uncommitted` insert that restores the row of `head` that a delete has removed. The two
+    /// are no write.
+    pub fn record_replacements(&mut self, head: &Contents, uncommitted: &BTreeSet<WriteId>) {
+        for (&id, &views) in self.inserted_views.iter().filter(|it| uncommitted.contains(it.0)) {
+            let row = &self.writes[&id].row;
+            let is_identical = |cells: &BTreeMap<String, i64>| {
+                cells["views"] == views
+                    && cells.keys().all(|it| it == "views" || head.has_notes && it == "note")
+            };
+            let is_delete = |id: &&WriteId| {
+                self.writes[id].effect == Effect::Delete && self.writes[id].row == *row
+            };
+            if head.rows.get(row).is_some_and(is_identical) {
+                self.overruled.extend(uncommitted.range(..id).filter(is_delete).chain([&id]));
+            }
+        }
     }
 
     /// Checks the `contents` of the remote, which has acknowledged the writes `acknowledged`.
@@ -111,22 +133,31 @@ impl Ledger {
             if !is_present && !self.restored.contains(id) && self.is_visible(*id, contents) {
                 return fail("visible write of an absent transaction");
             }
-            if is_present
-                && !self.repeated.contains(id)
-                && self.has_changed_reinserted_row(*id, contents)
-            {
+            if is_present && self.has_changed_reinserted_row(*id, contents) {
                 return fail("update of a deleted row");
             }
         }
         Ok(())
     }
 
-    /// Returns whether `contents` has the value or the new row of the write `id`.
+    /// Returns whether `contents` has the value or the new row of the write `id`. If several writes have
+    /// that value, it belongs to the last one in effect.
     pub fn is_visible(&self, id: WriteId, contents: &Contents) -> bool {
         let write = &self.writes[&id];
         let Some(cells) = contents.rows.get(&write.row) else { return false };
         match write.effect {
-            Effect::Set(column) => cells.get(column) == Some(&id),
+            Effect::Set(column) => {
+                let is_present = |id: &WriteId| contents.receipts.contains(id);
+                let is_in_effect = |other: &WriteId| {
+                    is_present(other) && !(is_present(&id) && self.overruled.contains(other))
+                };
+                let mut equal = self.writes.iter().filter(|(_, it)| {
+                    (&it.row, it.effect, it.value) == (&write.row, write.effect, write.value)
+                });
+                write.value.is_some()
+                    && cells.get(column) == write.value.as_ref()
+                    && equal.rfind(|(id, _)| is_in_effect(id)).is_none_or(|(last, _)| *last == id)
+            }
             Effect::Increment(_) => count_increments(write, contents) != Some(0),
             // A new row has the ID of its insert in its name.
             Effect::Insert => write.row.ends_with(&id.to_string()),
@@ -146,11 +177,10 @@ impl Ledger {
     /// Returns whether the update `id` is visible although a concurrent delete of its row stands.
     fn has_changed_reinserted_row(&self, id: WriteId, contents: &Contents) -> bool {
         let write = &self.writes[&id];
-        let cell = write.get_column().and_then(|column| contents.rows.get(&write.row)?.get(column));
         let is_concurrent_delete = |other_id: &WriteId| {
             let other = &self.writes[other_id];
             (other.effect, &other.row) == (Effect::Delete, &write.row)
-                && !other.cancels_insert
+                && !self.has_newer_row(other, &write.row, contents)
                 && !(self.is_excused(*other_id, contents)
                     || self.has_other_key(*other_id, contents)
                     || write.effect == Effect::Set("note")
@@ -158,7 +188,9 @@ impl Ledger {
                     || other.seen.contains(&id)
                     || write.seen.contains(other_id))
         };
-        count_increments(write, contents).map_or(cell == Some(&id), |count| count > 0)
+        write.get_column().is_some()
+            && !self.note_inserts.contains(&id)
+            && self.is_visible(id, contents)
             && contents.receipts.iter().any(is_concurrent_delete)
     }
 
@@ -184,6 +216,19 @@ impl Ledger {
         })
     }
 
+    /// Returns whether `contents` has an insert of `row` that the rules merge with the concurrent `delete`.
+    fn has_newer_row(&self, delete: &Write, row: &str, contents: &Contents) -> bool {
+        contents.receipts.difference(&delete.seen).map(|id| &self.writes[id]).any(|insert| {
+            let mut seen = insert.seen.iter().map(|id| &self.writes[id]);
+            // A late delete merges with a delete of the same row, whose key can be in use again.
+            let follows_delete = insert.newest_version > delete.version
+                && seen.any(|it| it.effect == Effect::Delete && it.row == row);
+            insert.effect == Effect::Insert
+                && insert.row == row
+                && (delete.cancels_insert || follows_delete)
+        })
+    }
+
     fn is_visible_or_replaced(&self, id: WriteId, contents: &Contents) -> bool {
         let write = &self.writes[&id];
         let mut later = self.writes.iter().filter(|(other_id, other)| {
@@ -192,19 +237,7 @@ impl Ledger {
         });
         let overwrites =
             |(_, other): (_, &Write)| other.row == write.row && other.effect == write.effect;
-        let is_reinserted = |delete: &Write| {
-            contents.receipts.difference(&delete.seen).any(|id| {
-                let it = &self.writes[id];
-                // A late delete merges with a delete of the same row, whose key can be in use again.
-                let follows_delete = it.version > delete.version
-                    && it.seen.iter().any(|id| {
-                        let other = &self.writes[id];
-                        (other.effect, &other.row) == (Effect::Delete, &write.row)
-                    });
-                (it.effect, &it.row) == (Effect::Insert, &write.row)
-                    && (delete.cancels_insert || follows_delete)
-            })
-        };
+        let is_reinserted = |delete: &Write| self.has_newer_row(delete, &write.row, contents);
         let removes_row = |(&other_id, other): (&WriteId, &Write)| {
             is_within(&write.row, &other.row)
                 && match other.effect {
@@ -240,12 +273,16 @@ impl Ledger {
             // It cancelled an uncommitted insert or had another key, and another clone has inserted the row.
             Effect::Delete => is_reinserted(write) || self.has_other_key(id, contents),
             Effect::Increment(_) => count_increments(write, contents) == Some(1),
-            Effect::Set(column) => cells.get(column).is_some_and(|&value| {
-                let wins_by_rule = column == "priority" && value > id;
-                // A value that this write had replaced must not return.
-                value == id
-                    || !write.seen.contains(&value) && (wins_by_rule || later.any(overwrites))
-            }),
+            Effect::Set(column) => {
+                let value = cells.get(column).copied();
+                let mut overwriting = later.filter(|it| overwrites(*it)).map(|(_, it)| it.value);
+                let wins_by_rule = column == "priority" && value > write.value;
+                // A value that this write had replaced must not return, unless a later write repeats it.
+                let is_new = value.is_some_and(|value| !write.seen.contains(&value));
+                value == write.value
+                    || is_new && wins_by_rule
+                    || overwriting.any(|other| is_new || other == value)
+            }
         }
     }
 }

@@ -25,7 +25,8 @@ use self::seeds::{
 
 type Counts = BTreeMap<String, usize>;
 
-const MIGRATION_EFFECT: &str = "an unrelated migration has an effect";
+/// The kind of failure in which the two runs have reported other conflicts or listed other writes.
+const MIGRATION_EFFECT: &str = "an unrelated migration changes a conflict";
 
 const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (192, "late_delete_meets_no_reinsert", MIGRATION_EFFECT),
@@ -45,9 +46,11 @@ fn run_plans(plans: &[Plan]) -> Result<Counts, String> {
         && (&expected.contents, &expected.conflicted_rows)
             != (&actual.contents, &actual.conflicted_rows)
     {
-        return Err(format!(
-            "an unrelated migration has an effect: \n{expected}\nbecame\n{actual}"
-        ));
+        let is_silent = (&expected.conflicted_rows, &expected.decisions)
+            == (&actual.conflicted_rows, &actual.decisions);
+        let kind =
+            if is_silent { "an unrelated migration changes the rows" } else { MIGRATION_EFFECT };
+        return Err(format!("{kind}: \n{expected}\nbecame\n{actual}"));
     }
     Ok(outcomes.remove(0).counts)
 }
@@ -88,7 +91,7 @@ fn commands_that_need_a_hint_or_met_a_fixed_bug_pass() {
     run_seeds(
         vec![
             113, 141, 160, 177, 299, 303, 355, 447, 823, 908, 952, 1101, 1184, 1324, 1372, 1392,
-            1726, 1834, 1932, 2051, 2123, 2571, 3179,
+            1726, 1834, 1855, 1932, 2051, 2123, 2571, 3179,
         ],
         |seed| run_plans(&create_plans(seed)),
     );

@@ -75,6 +75,8 @@ pub struct Contents {
     pub rows: BTreeMap<String, BTreeMap<String, i64>>,
     /// The values in `notes` whose issue is deleted.
     pub orphaned_notes: BTreeSet<WriteId>,
+    /// Whether the notes have their own table.
+    pub has_notes: bool,
 }
 
 /// Returns the table into which the transaction `id` inserts an event, if it does.
@@ -106,7 +108,7 @@ impl Contents {
         };
         let mut query =
             |sql: &str| connection.query(sql, &[]).map_err(|error| format!("{sql}: {error}"));
-        let mut contents = Self::default();
+        let mut contents = Self { has_notes, ..Self::default() };
         for row in query("SELECT id FROM receipts")?.rows {
             contents.receipts.insert(row[0].to_string().parse().unwrap());
         }

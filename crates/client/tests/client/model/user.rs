@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_client::{
     ConflictKind, ConflictPolicy, ConflictReport, Error, ErrorCode, ListedWrite, MigrationSource,
-    Repository, Side, Value, WriteListing,
+    NamedRow, Repository, Side, Value, WriteListing,
 };
 use itertools::Itertools;
 
@@ -18,6 +18,9 @@ use crate::support::SWITCH;
 /// A command that still fails after this many hints and resolutions has stranded its clone.
 const MAX_ATTEMPT_COUNT: usize = 24;
 
+/// One cell can conflict at each version, and in the commits as well as in the uncommitted changes.
+const MAX_SCRIPT_COUNT: usize = 6;
+
 /// What has happened in one history.
 #[derive(Default)]
 pub struct Record {
@@ -25,6 +28,8 @@ pub struct Record {
     pub names_by_key: BTreeMap<String, String>,
     /// The writes that a revert has undone in some clone.
     pub reverted: BTreeSet<WriteId>,
+    /// The discarded writes that a later resolution has listed as kept.
+    pub returned: BTreeSet<WriteId>,
     /// The number of the current action, without an inserted migration.
     pub action_number: i64,
     /// Each action that had conflicts, with the issues that they concerned.
@@ -34,6 +39,10 @@ pub struct Record {
     pub has_retired_version: bool,
     /// The number of powers of 4 that inserts and increments have added to `views`.
     pub amount_count: u32,
+    /// The number of writes that `resolve --sql` has made.
+    pub statement_count: i64,
+    /// Those whose merges are not complete.
+    pub pending_statements: BTreeMap<WriteId, Write>,
     pub counts: Counts,
     pub transcript: Vec<String>,
 }
@@ -70,8 +79,12 @@ impl Record {
     }
 
     pub fn find_listed_row(&self, listed: &ListedWrite) -> Option<String> {
-        let key = listed.key[0].1.to_string();
-        match &*listed.table {
+        self.find_row(&listed.table, &listed.key)
+    }
+
+    pub fn find_row(&self, table: &str, key: &NamedRow) -> Option<String> {
+        let key = key[0].1.to_string();
+        match table {
             "issues" | "comments" => self.names_by_key.get(&key).cloned(),
             "notes" => Some(key),
             _ => None,
@@ -94,16 +107,19 @@ impl User<'_> {
         Contents::read(&mut self.clone.connect_sql().unwrap(), &mut self.record.names_by_key)
     }
 
-    pub fn read_committed_receipts(&mut self) -> Result<BTreeSet<WriteId>, String> {
-        let connection = &mut self.clone.connect_sql_at("HEAD").unwrap();
-        Ok(Contents::read(connection, &mut self.record.names_by_key)?.receipts)
+    pub fn read_head(&mut self) -> Result<Contents, String> {
+        Contents::read(
+            &mut self.clone.connect_sql_at("HEAD").unwrap(),
+            &mut self.record.names_by_key,
+        )
     }
 
     /// Records each delete that cancels an insert which is missing from `committed`. They share a
     /// commit, which records only the net change.
-    pub fn record_net_changes(&mut self, committed: &BTreeSet<WriteId>) -> Result<(), String> {
+    pub fn record_net_changes(&mut self, committed: &Contents) -> Result<(), String> {
         let (uncommitted, ledger) =
-            (&self.read_contents()?.receipts - committed, &mut self.record.ledger);
+            (&self.read_contents()?.receipts - &committed.receipts, &mut self.record.ledger);
+        ledger.record_replacements(committed, &uncommitted);
         let mut first_effects = BTreeMap::new();
         for (_, write) in ledger.writes.iter_mut().filter(|(id, _)| uncommitted.contains(id)) {
             let first_effect = *first_effects.entry(write.row.clone()).or_insert(write.effect);
@@ -180,8 +196,16 @@ impl User<'_> {
                             self.record.add_conflicted_rows(rows.collect());
                             return self.record_listing(choices, &listing);
                         }
-                        Err(Error::AfterResolution { discarded_writes: discarded, .. }) => {
-                            let listing = WriteListing { discarded, ..WriteListing::default() };
+                        Err(Error::AfterResolution {
+                            discarded_writes: discarded,
+                            accepted_losses,
+                            ..
+                        }) => {
+                            let listing = WriteListing {
+                                discarded,
+                                accepted_losses,
+                                ..WriteListing::default()
+                            };
                             self.record_listing(choices, &listing)?;
                         }
                         Err(error) if self.must_win(side) => {
@@ -223,7 +247,14 @@ impl User<'_> {
                 ["migrate", "--from-branch", name] => {
                     clone.migrate(MigrationSource::Branch(name), None).map(drop)
                 }
-                ["migrate", "abort"] => clone.abort_migration().map(drop),
+                ["migrate", "abort"] => match clone.abort_migration() {
+                    Ok(report)
+                        if !report.skipped_commits.is_empty() || report.has_skipped_changes =>
+                    {
+                        return Err(format!("abort skips a write that fits: {report:?}"));
+                    }
+                    result => result.map(drop),
+                },
                 ["push", "--upgrade"] => clone.push(SWITCH).map(drop),
                 ["merge", name] => clone.merge(name, ConflictPolicy::Stop).map(drop),
                 ["pull"] => clone.pull(None, ConflictPolicy::Stop).map(drop),
@@ -262,6 +293,7 @@ impl User<'_> {
             self.resolution;
         let (mut choices, mut listing) =
             (self.start_choices(their_writes)?, WriteListing::default());
+        let mut scripts = Vec::new();
         for _ in 0..MAX_ATTEMPT_COUNT {
             let conflicts = self
                 .clone
@@ -278,10 +310,15 @@ impl User<'_> {
             // The method must not depend on which other conflicts are listed with those of cells.
             let script: String =
                 conflicts.iter().filter_map(|it| format_resolution(it, side)).collect();
-            let mut is_sql = matches!(self.resolution, Resolution::Sql(_)) && !script.is_empty();
+            // If a later choice has discarded the statements, their conflicts need a side.
+            let mut is_sql = matches!(self.resolution, Resolution::Sql(_))
+                && !script.is_empty()
+                && scripts.iter().filter(|it| **it == script).count() < MAX_SCRIPT_COUNT;
+            scripts.push(script.clone());
             let mut result = if is_sql {
                 self.record.add_event("resolve --sql", &script);
-                self.clone.resolve_with_sql(&script)
+                let receipts = self.record_statements(&choices, &conflicts, side);
+                self.clone.resolve_with_sql(&(script + &receipts))
             } else {
                 self.clone.resolve(side, Some(table), &[])
             };
@@ -344,7 +381,15 @@ impl User<'_> {
         }
         self.record.ledger.writes.insert(
             id,
-            Write { row: row.to_owned(), effect, seen, version, cancels_insert: false },
+            Write {
+                row: row.to_owned(),
+                effect,
+                value: Some(id),
+                seen,
+                version,
+                newest_version: version,
+                cancels_insert: false,
+            },
         );
         let event = get_event_table(id).map(|table| {
             let key = format_key(&mut self.clone.connect_sql().unwrap(), table, &id.to_string());

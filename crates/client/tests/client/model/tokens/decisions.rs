@@ -75,7 +75,9 @@ pub fn find_listed_changes(
         // A migration either converts the uncommitted edits, or leaves them at their version.
         let get_version = |id: &ChangeId| ledger.events[id.0].version.unwrap_or(0);
         named.retain(|(id, it)| is_named(it) && get_version(id) <= write.schema_version.0);
-        changes.extend(named.into_iter().map(|(id, _)| id).max_set_by_key(get_version));
+        let has_parts = batch.commit_ids.len() != 2;
+        let get_part = |id: &ChangeId| if has_parts { get_version(id) } else { 0 };
+        changes.extend(named.into_iter().map(|(id, _)| id).max_set_by_key(get_part));
     }
     changes
 }
@@ -90,13 +92,21 @@ pub fn format_listing(listing: &WriteListing) -> String {
 }
 
 /// Checks that `decision` reverses nothing that `winner` has, unless `loser` had discarded it before.
+/// A statement among `assignments` also settles which of the earlier writes to its cell are in effect.
 pub fn check_winning_changes(
     ledger: &Ledger,
     decision: &Decision,
     [winner, loser]: [&EventSet; 2],
+    assignments: &[Change],
 ) -> Result<(), String> {
+    let is_assigned = |id: ChangeId| {
+        let change = ledger.get_changes(id.0)[id.1];
+        assignments
+            .iter()
+            .any(|it| (it.token, it.get_column()) == (change.token, change.get_column()))
+    };
     let has_status = |known: &EventSet, id: ChangeId, status| {
-        known.contains(&id.0) && ledger.get_status(id, known) == status
+        known.contains(&id.0) && !is_assigned(id) && ledger.get_status(id, known) == status
     };
     let is_winning = |&&id: &&ChangeId| {
         has_status(winner, id, Status::Required)

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
-use super::schema::{Column, Token};
+use super::schema::{Column, Snapshot, Token};
+use super::scope::Footprint;
 
 /// An index into [`Ledger::events`].
 pub type EventId = usize;
@@ -62,6 +63,8 @@ pub struct Decision {
 #[derive(Debug)]
 pub struct Event {
     pub action: Action,
+    /// One for each change.
+    pub footprints: Vec<Footprint>,
     /// The events that its author had.
     pub seen: EventSet,
     /// The schema version of an edit. One commit can have edits of several versions.
@@ -90,6 +93,7 @@ impl Ledger {
         let id = self.events.len();
         self.events.push(Event {
             action,
+            footprints: Vec::new(),
             seen: known.clone(),
             version: None,
             commit: None,
@@ -97,6 +101,14 @@ impl Ledger {
         });
         known.insert(id);
         id
+    }
+
+    /// Records that the write `id` has turned the first of `snapshots` into the last.
+    pub fn record_footprints(&mut self, id: EventId, snapshots: &[&Snapshot]) {
+        let create_footprint = |&it: &Change| {
+            Footprint::new(it, snapshots.iter().filter_map(|rows| rows.get(&it.token)))
+        };
+        self.events[id].footprints = self.get_changes(id).iter().map(create_footprint).collect();
     }
 
     /// Returns the changes of the event `id`. A decision has none.
@@ -117,10 +129,13 @@ impl Ledger {
         self.events[id].seen.contains(&other_id)
     }
 
-    /// Returns the status of the change `id` in a state that has the events `known`. The newest
-    /// decisions about it determine that.
-    pub fn get_status(&self, id: ChangeId, known: &EventSet) -> Status {
-        let decisions = known.iter().filter_map(|&other_id| match &self.events[other_id].action {
+    /// Returns those of the events `known` that decide on the change `id`, with the status that each gives it.
+    pub fn list_decisions(
+        &self,
+        id: ChangeId,
+        known: &EventSet,
+    ) -> impl Iterator<Item = (EventId, Status)> {
+        known.iter().filter_map(move |&other_id| match &self.events[other_id].action {
             Action::Resolution(it) | Action::Revert(it) => {
                 let status = match (it.discarded.contains(&id), it.kept.contains(&id)) {
                     (false, false) => return None,
@@ -131,8 +146,13 @@ impl Ledger {
                 Some((other_id, status))
             }
             Action::Write(_) => None,
-        });
-        let decisions = decisions.collect_vec();
+        })
+    }
+
+    /// Returns the status of the change `id` in a state that has the events `known`. The newest
+    /// decisions about it determine that.
+    pub fn get_status(&self, id: ChangeId, known: &EventSet) -> Status {
+        let decisions = self.list_decisions(id, known).collect_vec();
         let is_newest = |id| decisions.iter().all(|&(other_id, _)| !self.has_seen(other_id, id));
         let newest = decisions.iter().filter(|(id, _)| is_newest(*id)).map(|(_, status)| *status);
         match newest.into_iter().all_equal_value() {

@@ -1,4 +1,4 @@
-//! Merges and their resolutions, with the checks of properties 6 and 8.
+//! Merges and their resolutions, with the checks of properties 6 to 8.
 
 use anabranch_client::{
     CommitId, ConflictKind, ConflictPolicy, ConflictReport, Error, Repository, ResolveReport, Side,
@@ -12,6 +12,7 @@ use super::decisions::{
 use super::ledger::{Action, Change, Decision, Effect, EventSet};
 use super::runner::{BRANCH_NAMES, Runner, format_error};
 use super::schema::{Column, Snapshot, format_snapshot, read_snapshot};
+use super::scope::list_discardable_changes;
 use super::steps::{Choice, Method};
 use crate::support::copy_directory;
 
@@ -231,24 +232,34 @@ impl Runner {
         uncommitted: &Batch,
     ) -> Result<(), String> {
         self.log("listing", format_listing(&listing));
-        let has_sql = !changes.is_empty();
+        let [mut ours, theirs] = sides.each_ref().map(|side| side.events.clone());
         if let Some(commit) = commit {
-            let changes = changes.into_iter();
             let events: EventSet =
-                changes.map(|it| self.add_event(Action::Write(vec![it]))).collect();
-            let [ours, theirs] = sides.each_ref().map(|side| side.rows.clone());
-            let snapshots = vec![ours, theirs, self.read_head()?.rows];
+                changes.iter().map(|&it| self.add_event(Action::Write(vec![it]))).collect();
+            let snapshots =
+                vec![sides[0].rows.clone(), sides[1].rows.clone(), self.read_head()?.rows];
+            for &id in &events {
+                self.ledger.record_footprints(id, &snapshots.iter().collect_vec());
+            }
+            // The statements count as ours in the later rounds.
+            ours.extend(&events);
             self.add_commit(commit, Batch { events, snapshots, ..Batch::default() });
+        }
+        let discardable = list_discardable_changes(&self.ledger, [&ours, &theirs]);
+        for write in listing.discarded.chunks(1) {
+            let changes = find_listed_changes(&self.ledger, write, &self.commits, uncommitted);
+            if !changes.is_empty() && changes.is_disjoint(&discardable) {
+                return Err(format!("property 7, discarded unrelated write: {}", write[0]));
+            }
         }
         let [discarded, kept] = [&listing.discarded, &listing.kept]
             .map(|writes| find_listed_changes(&self.ledger, writes, &self.commits, uncommitted));
         let decision = Decision { discarded, kept };
-        if let Ok(side) = winners.iter().all_equal_value()
-            && !has_sql
-        {
-            let [ours, theirs] = sides.each_ref().map(|side| &side.events);
-            let sides = if *side == Side::Ours { [ours, theirs] } else { [theirs, ours] };
-            check_winning_changes(&self.ledger, &decision, sides)?;
+        for side in [Side::Ours, Side::Theirs] {
+            if !winners.contains(&side.to_opposite()) {
+                let sides = if side == Side::Ours { [&ours, &theirs] } else { [&theirs, &ours] };
+                check_winning_changes(&self.ledger, &decision, sides, &changes)?;
+            }
         }
         let id = self.add_event(Action::Resolution(decision.clone()));
         if !uncommitted.events.is_empty() {

@@ -9,6 +9,7 @@ mod merges;
 mod properties;
 mod runner;
 mod schema;
+mod scope;
 mod steps;
 
 use std::sync::mpsc::channel;

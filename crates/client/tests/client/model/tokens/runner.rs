@@ -78,6 +78,7 @@ impl Runner {
         let rows = read_snapshot(&mut admin.connect_sql().unwrap()).unwrap();
         let (mut ledger, mut events) = (Ledger::default(), EventSet::new());
         ledger.add_event(Action::Write(describe_write(&Snapshot::new(), &rows, None)), &mut events);
+        ledger.record_footprints(0, &[&rows]);
         let remote_state = BranchState { events, rows };
         let create_user = |index: usize| User {
             clone: remote.create_clone(&index.to_string()),
@@ -224,6 +225,8 @@ impl Runner {
             self.next_amount = amount.saturating_mul(4);
         }
         let event_id = self.add_event(Action::Write(write));
+        self.ledger
+            .record_footprints(event_id, &[&self.users[self.user_index].current.rows, &rows]);
         self.ledger.events[event_id].version = Some(self.get_version());
         self.log("write", format_args!("{event_id}: {sql}"));
         self.events_by_step.insert(id, event_id);

@@ -48,7 +48,7 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     })))?;
     if report.has_discarded_choices {
         output.print_line(
-            "Earlier choices were discarded, because the clone has changed or an earlier release made them",
+            "Earlier choices were discarded, because the clone has changed, a renumbered row blocked them, or an earlier release made them",
         )?;
     }
     let resolved = format_count(report.resolved_count, "conflict");

@@ -4,6 +4,7 @@ use anabranch_base::ErrorCode;
 use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{
     Assignment, Conflict, ConflictKind, ConflictOrigin, HistoryError, MAX_CONFLICT_COUNT,
+    MergeRequest,
 };
 use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::{MergeRule, SchemaVersion};
@@ -41,16 +42,47 @@ impl Merging<'_> {
         Ok(is_renumbered)
     }
 
-    /// Renumbered inserts can block a choice, or exceed a push. If that may have caused `error`, and no
-    /// earlier command has made a choice, this starts again without renumbering and returns `true`.
+    /// Renumbered inserts can block a choice, or exceed a push. If they have caused `error`, this starts again
+    /// without renumbering and returns `true`.
     pub(super) fn restart_without_renumbering(&mut self, error: &Error) -> bool {
-        let restarts = (self.has_refused_choice || error.get_code() == ErrorCode::Limit)
-            && self.drafts.iter().any(|draft| draft.has_renumbering)
-            && !self.resumed_drafts.iter().any(Draft::has_choice);
+        let has_earlier_choice = self.resumed_drafts.iter().any(Draft::has_choice);
+        let restarts = std::mem::take(&mut self.is_blocked_by_renumbering)
+            || (error.get_code() == ErrorCode::Limit
+                && self.drafts.iter().any(|draft| draft.has_renumbering)
+                && !has_earlier_choice);
         if restarts {
+            self.has_discarded_choices |= has_earlier_choice;
             (self.drafts, self.resumed_drafts, self.renumbers_inserts) = Default::default();
         }
         restarts
+    }
+
+    /// Returns whether `winner`, which has won every conflict of the stage of `stop` so far, would win all of them
+    /// if no insert had been renumbered.
+    fn can_win_without_renumbering(&self, stop: &Stop, winner: Side) -> Result<bool> {
+        if !self.drafts[stop.stage].has_renumbering
+            || self.drafts[stop.stage].has_other_winner(winner)
+        {
+            return Ok(false);
+        }
+        let (mut draft, draft_merge) = (Draft::default(), stop.to_draft_merge(self.update));
+        let oldest_live_version = self.get_oldest_live_version(stop);
+        let merge = ConflictedMerge {
+            oldest_live_version,
+            parts: &[],
+            ..stop.to_merge(draft_merge.history)
+        };
+        loop {
+            let own_commit = draft_merge.create_own_commit(&draft)?;
+            let resolving_commit = Some(own_commit.id());
+            let commits = &[draft_merge.request.commits, &[own_commit]].concat();
+            let (merged, conflicts) = draft_merge.merge_commits(commits)?;
+            let request = MergeRequest { commits, ..merge.request };
+            let merge = ConflictedMerge { request, resolving_commit, merged: &merged, ..merge };
+            if !draft.resolution.choose_side(&merge, &conflicts, winner)? {
+                return Ok(conflicts.is_empty());
+            }
+        }
     }
 
     /// Returns the origin of each conflict of `stop`, which `winner` is about to win.
@@ -69,7 +101,7 @@ impl Merging<'_> {
     ) -> Result<()> {
         match conflicts.first() {
             Some(first) if self.add_choice(stop, conflicts, winner, false)? == 0 => {
-                Err(self.refuse_side(stop, first))
+                Err(self.refuse_side(stop, first, winner))
             }
             _ => Ok(()),
         }
@@ -97,7 +129,7 @@ impl Merging<'_> {
             ConflictedMerge { oldest_live_version, ..stop.to_merge(self.update.get_history()) };
         let mut attended = self.drafts[stop.stage].resolution.clone();
         if !attended.choose_side(&merge, &stop.conflicts, winner).unwrap_or(false) {
-            return Err(self.refuse_side(stop, &stop.conflicts[0]));
+            return Err(self.refuse_side(stop, &stop.conflicts[0], winner));
         }
         let message = format!(
             "the merge has {} further conflict(s), in which that side would discard more than \
@@ -110,12 +142,12 @@ impl Merging<'_> {
         Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint))
     }
 
-    fn refuse_side(&mut self, stop: &Stop, Conflict { message, version, .. }: &Conflict) -> Error {
+    fn refuse_side(&mut self, stop: &Stop, conflict: &Conflict, winner: Side) -> Error {
+        let Conflict { message, version, .. } = conflict;
         let message = format!("the rows of that side do not resolve the conflict: {message}");
         if *version >= self.get_oldest_live_version(stop) {
-            return self.refuse_choice(message);
+            return self.refuse_choice(stop, winner, message);
         }
-        self.has_refused_choice = true;
         let message =
             format!("{message}; no write of the retired schema version {version} can be discarded");
         let hint = "choose the other side; if that is refused too, run `anabranch merge --abort`, then \
@@ -123,8 +155,11 @@ impl Merging<'_> {
         Error::refuse_with_hint(ErrorCode::Conflict, message, hint)
     }
 
-    fn refuse_choice(&mut self, message: String) -> Error {
-        self.has_refused_choice = true;
+    fn refuse_choice(&mut self, stop: &Stop, winner: Side, message: String) -> Error {
+        match self.can_win_without_renumbering(stop, winner) {
+            Ok(can_win) => self.is_blocked_by_renumbering = can_win,
+            Err(error) => return error,
+        }
         let mut hint =
             "choose the other side and then repeat the write that it discards, or correct the rows with \
             `anabranch resolve --sql`".to_owned();
@@ -174,11 +209,11 @@ impl Merging<'_> {
         };
         match decide_conflicts() {
             Ok(count @ 1..) => {
-                self.drafts[stop.stage].record_decisions(conflicts);
+                self.drafts[stop.stage].record_decisions(conflicts, Some(winner));
                 Ok(count)
             }
             Err(Error::History(error @ HistoryError::RefusedChoice(_))) => {
-                Err(self.refuse_choice(error.to_string()))
+                Err(self.refuse_choice(stop, winner, error.to_string()))
             }
             result => result,
         }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::{HASH_LENGTH, compute_hash, encode};
-use anabranch_history::resolve::{Resolution, WriteReport};
+use anabranch_history::resolve::{Resolution, Side, WriteReport};
 use anabranch_history::{
     Assignment, Branch, Changeset, Commit, CommitContent, CommitKind, Conflict, History,
     LogTimeline, MergeOutcome, MergeRequest, Parent, WriteId,
@@ -33,7 +33,8 @@ pub(super) struct Draft {
     decided_rows: BTreeSet<(SchemaVersion, RowId)>,
     /// The hash of each assignment that a choice has made.
     assignment_hashes: BTreeSet<[u8; HASH_LENGTH]>,
-    has_choice: bool,
+    /// The sides that a user or a policy has chosen, with `None` for statements.
+    winners: Vec<Option<Side>>,
 }
 
 impl Draft {
@@ -43,12 +44,21 @@ impl Draft {
 
     /// Returns whether a user or a policy has contributed. Otherwise rows were only renumbered.
     pub fn has_choice(&self) -> bool {
-        self.has_choice
+        !self.winners.is_empty()
     }
 
-    /// Records that a user or a policy has decided `conflicts`.
-    pub fn record_decisions<'a>(&mut self, conflicts: impl IntoIterator<Item = &'a Conflict>) {
-        self.has_choice = true;
+    /// Returns whether statements or the opposite of `winner` have decided a conflict.
+    pub fn has_other_winner(&self, winner: Side) -> bool {
+        self.winners.iter().any(|it| *it != Some(winner))
+    }
+
+    /// Records that a user or a policy has decided `conflicts`, for `winner` or else by statements.
+    pub fn record_decisions<'a>(
+        &mut self,
+        conflicts: impl IntoIterator<Item = &'a Conflict>,
+        winner: Option<Side>,
+    ) {
+        self.winners.extend((!self.winners.contains(&winner)).then_some(winner));
         for Conflict { version, rows, .. } in conflicts {
             self.decided_rows.extend(rows.iter().map(|row| (*version, row.clone())));
         }

@@ -106,7 +106,8 @@ pub(crate) struct Merging<'a> {
     resumed_drafts: [Draft; STAGE_COUNT],
     /// Whether choices of the stopped merge no longer applied when this command resumed it.
     has_discarded_choices: bool,
-    has_refused_choice: bool,
+    /// Whether the last refused choice would succeed without renumbered inserts.
+    is_blocked_by_renumbering: bool,
     renumbers_inserts: bool,
     /// This command has found that the versions below this one are retired.
     oldest_live_version: SchemaVersion,
@@ -132,7 +133,7 @@ impl<'a> Merging<'a> {
             drafts: Default::default(),
             resumed_drafts: Default::default(),
             has_discarded_choices: false,
-            has_refused_choice: false,
+            is_blocked_by_renumbering: false,
             renumbers_inserts: true,
             oldest_live_version: SchemaVersion(0),
             default_branch_version: OnceCell::new(),
@@ -173,6 +174,7 @@ impl<'a> Merging<'a> {
         let kept_count = if is_current { STAGE_COUNT } else { has_commits.into() };
         let mut merging = Self::new(update, connections, stopped.source);
         merging.drafts[..kept_count].clone_from_slice(&stopped.drafts[..kept_count]);
+        merging.renumbers_inserts = stopped.renumbers_inserts;
         merging.resumed_drafts = merging.drafts.clone();
         merging.has_discarded_choices = stopped.drafts[kept_count..].iter().any(Draft::has_choice)
             || stopped.has_discarded_choices;
@@ -226,6 +228,7 @@ impl<'a> Merging<'a> {
             source: self.source.clone(),
             drafts: self.drafts.clone(),
             has_discarded_choices: false,
+            renumbers_inserts: self.renumbers_inserts,
             head_tip: self.update.get_head().get_tip(),
             signature: is_signature_used.then(|| self.signature.clone()),
             resolved_objects: (self.update.state.branch.head, self.update.state.working_set),

@@ -27,8 +27,8 @@ pub struct ResolveReport {
     pub commit: Option<CommitId>,
     /// The writes that all choices of the merge have discarded and kept, once it is complete.
     pub writes: WriteListing,
-    /// Whether earlier choices of the merge no longer applied, because the clone has changed or an
-    /// earlier release made them. Their conflicts are listed again.
+    /// Whether earlier choices of the merge no longer applied, because the clone has changed, a
+    /// renumbered row blocked them, or an earlier release made them. Their conflicts are listed again.
     pub has_discarded_choices: bool,
 }
 
@@ -44,7 +44,8 @@ pub(crate) fn resolve_conflicts(
     let work_versions = list_work_versions(&update)?;
     let (mut merging, reports) = Merging::resume(&mut update, connections)?;
     merging.lists_all_conflicts = table.is_none();
-    let selection = Selection { side, listed: ListedConflicts::new(&reports), table, keys };
+    let (listed, renumbers_inserts) = (ListedConflicts::new(&reports), merging.renumbers_inserts);
+    let selection = Selection { side, listed, table, keys, renumbers_inserts };
     let result = merging.resolve_selection(&selection);
     if result.as_ref().is_err_and(|error| error.get_code() != ErrorCode::Conflict) {
         return result;
@@ -84,6 +85,8 @@ struct Selection<'a> {
     /// Without a table, the conflicts of the writes that depend on the losing ones are decided too.
     table: Option<&'a str>,
     keys: &'a [String],
+    /// Whether the merge that found `listed` renumbered inserts.
+    renumbers_inserts: bool,
 }
 
 impl Selection<'_> {
@@ -149,7 +152,8 @@ impl Merging<'_> {
     fn choose_rows(&mut self, stop: &Stop, selection: &Selection) -> Result<Vec<Conflict>> {
         let (history, mut chosen) = (self.update.get_history(), Vec::new());
         let requested = selection.select_rows(history, stop)?;
-        if requested.is_empty() {
+        // Without renumbering, the collisions of an older version come first.
+        if requested.is_empty() && self.renumbers_inserts == selection.renumbers_inserts {
             let names = [selection.table.unwrap_or_default(), &selection.keys.join(" ")].join(" ");
             let message = format!("no conflict matches {}", names.trim_end());
             let hint = "run `anabranch conflicts` to list them";

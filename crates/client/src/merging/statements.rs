@@ -82,7 +82,7 @@ impl Merging<'_> {
         for changeset in record_writes(&runs, &branch, changes, assigned_cells)? {
             draft.add_writes(&draft_merge, changeset)?;
         }
-        draft.record_decisions(decided.iter().copied());
+        draft.record_decisions(decided.iter().copied(), None);
         self.drafts[stop.stage] = draft;
         Ok(decided.len())
     }

@@ -100,6 +100,8 @@ pub(crate) struct StoppedMerge {
     /// Whether an earlier release had made choices, which `drafts` lack.
     #[serde(skip)]
     pub(super) has_discarded_choices: bool,
+    /// False once renumbered inserts have blocked a choice. Their collisions then need a choice too.
+    pub(super) renumbers_inserts: bool,
     /// The last entry of the head in `resolved_objects`.
     pub(super) head_tip: EntryReference,
     /// Present once `drafts` depend on it.

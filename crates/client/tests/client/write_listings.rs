@@ -241,3 +241,21 @@ fn choice_against_statements_discards_the_older_writes_beneath_them() {
         remote SELECT title FROM issues => old, old";
     run_scenario(SCHEMA, ROWS, script);
 }
+
+/// The merge moves our insert, and the choice against their delete then leaves our child without its parent.
+#[test]
+fn side_that_a_renumbered_insert_blocks_wins_without_renumbering() {
+    let schema = "CREATE TABLE events (id UUID, kind TEXT, CONTENT KEY id ON DUPLICATE KEEP);
+        CREATE TABLE notes (id INTEGER PRIMARY KEY, event UUID REFERENCES events ON DELETE CASCADE)";
+    for command in ["choose ours", "finish ours => events"] {
+        let script = format!(
+            "b commit INSERT INTO events (kind) VALUES ('x')
+             b commit INSERT INTO notes SELECT 1, id FROM events
+             a commit INSERT INTO events (kind) VALUES ('x')
+             a push DELETE FROM events
+             b {command}
+             remote SELECT notes.id, kind FROM events LEFT JOIN notes ON event = events.id => 1|x"
+        );
+        run_scenario(schema, "INSERT INTO notes VALUES (2, NULL)", &script);
+    }
+}

@@ -178,11 +178,6 @@ impl Resolution {
         self.decided_rows.contains(&(version, row.clone()))
     }
 
-    /// Returns the rows that the decided conflicts have named.
-    pub fn list_decided_rows(&self) -> impl Iterator<Item = &(SchemaVersion, RowId)> {
-        self.decided_rows.iter()
-    }
-
     /// Returns the writes that were in effect on only one side, and that the choices have decided on.
     pub fn create_report(&self) -> WriteReport {
         let accepted_losses = self.accepted_consequences.iter().cloned().collect();

@@ -13,6 +13,7 @@ use anabranch_history::{
     LogTimeline, MergeOutcome, MergeRequest, Parent, WriteId,
 };
 use anabranch_table::{RowId, SchemaVersion};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -103,7 +104,10 @@ impl Draft {
             BTreeSet::from_iter(sealed.chain(self.resolution.create_report().accepted_losses));
         let mut report =
             WriteReport { accepted_losses: Vec::from_iter(losses), ..Default::default() };
-        for (write, is_kept) in self.index_decided_writes() {
+        let writes = self.index_decided_writes().into_iter();
+        for (write, is_kept) in
+            writes.sorted_by(|(left, _), (right, _)| left.target.cmp(&right.target))
+        {
             if is_kept { &mut report.kept } else { &mut report.discarded }.push(write);
         }
         report

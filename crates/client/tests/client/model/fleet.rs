@@ -15,11 +15,19 @@ use super::schema::{Contents, INITIAL_ROWS, INITIAL_SCHEMA, Migration, WriteId};
 use super::user::{Record, User};
 use crate::support::{Remote, SWITCH, TestClone};
 
+/// What the resolutions of a history have reported.
+#[derive(PartialEq)]
+pub struct Decisions {
+    discarded: BTreeSet<WriteId>,
+    returned: BTreeSet<WriteId>,
+    /// The row and the value of each statement.
+    assignments: BTreeSet<(String, Option<i64>)>,
+}
+
 pub struct Outcome {
     pub contents: Contents,
     pub conflicted_rows: BTreeSet<(i64, String)>,
-    /// The writes that resolutions have discarded and restored, and the values that its statements have written.
-    pub decisions: ([BTreeSet<WriteId>; 2], BTreeSet<(String, Option<i64>)>),
+    pub decisions: Decisions,
     pub counts: Counts,
     transcript: String,
 }
@@ -73,8 +81,8 @@ impl Fleet {
         contents.receipts.retain(|&id| id < FIRST_STATEMENT_ID);
         ledger.overruled.retain(|&id| id < FIRST_STATEMENT_ID);
         let statements = ledger.writes.split_off(&FIRST_STATEMENT_ID).into_values();
-        let decisions =
-            ([ledger.overruled, returned], statements.map(|it| (it.row, it.value)).collect());
+        let assignments = statements.map(|it| (it.row, it.value)).collect();
+        let decisions = Decisions { discarded: ledger.overruled, returned, assignments };
         Ok(Outcome { contents, conflicted_rows, decisions, counts, transcript })
     }
 

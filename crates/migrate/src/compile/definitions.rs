@@ -217,7 +217,8 @@ impl Compiler {
         match kind {
             ObjectKind::Table if let Some(table) = schema.find_table(name).cloned() => {
                 schema.tables.remove(&table.id);
-                if let Some((child, key)) = schema.list_references_to(table.id).next() {
+                self.detach_foreign_keys(&table)?;
+                if let Some((child, key)) = self.schema.list_references_to(table.id).next() {
                     let message = format!(
                         "cannot drop table {name}: foreign key {} of table {} refers to it",
                         key.name, child.name

@@ -7,6 +7,7 @@
 mod alter_table;
 mod cascade;
 mod definitions;
+mod foreign_key_pragmas;
 mod insert;
 mod insert_order;
 mod key_dependence;
@@ -34,6 +35,7 @@ use anabranch_table::{
     ChainHash, ColumnId, ForeignKey, Index, IndexId, Schema, TableId, TableSchema,
 };
 
+use self::foreign_key_pragmas::ForeignKeyState;
 use self::insert_order::list_rows;
 use self::key_dependence::{KEY_HINT, find_key_name, record_step};
 pub(crate) use self::omission::Omission;
@@ -67,6 +69,7 @@ struct Compiler {
     rules: Rules,
     /// The dialect that the file names.
     dialect: Option<Dialect>,
+    foreign_keys: ForeignKeyState,
     omission: Option<Omission>,
     schema: Schema,
     chain_hash: ChainHash,
@@ -129,6 +132,7 @@ pub(crate) fn compile_migration(
             dependence_lines.entry(column).or_insert(line);
         }
     }
+    compiler.attach_foreign_keys().map_err(|error| error.locate(file, None))?;
     for column in &compiler.stored.dependent_columns {
         if let Some(name) = find_key_name(&compiler.schema, column.0, column.1, &compiler.rules) {
             let cause = format!(
@@ -164,6 +168,7 @@ impl Compiler {
         Self {
             rules,
             dialect: None,
+            foreign_keys: ForeignKeyState::default(),
             omission: None,
             schema: previous.clone(),
             chain_hash,
@@ -205,6 +210,9 @@ impl Compiler {
             }
             return Ok(());
         }
+        if self.accept_foreign_key_pragma(tokens)? {
+            return Ok(());
+        }
         let is_mutation =
             tokens[0].is_any_keyword(&["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"]);
         self.statement = Statement { index: self.statement.index + 1, is_mutation };
@@ -235,6 +243,7 @@ impl Compiler {
 
     fn compile_mutation(&mut self, sql: &str, tokens: &[Token<'_>]) -> Result<()> {
         let mutation = self.resolve_mutation(sql)?;
+        self.check_skipped_actions(&mutation)?;
         if tokens.iter().any(|token| token.is_keyword("DEFAULT")) {
             self.check_assigned_defaults(&mutation)?;
         }

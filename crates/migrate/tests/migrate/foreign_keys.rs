@@ -82,3 +82,52 @@ fn reference_without_an_action_rejects_the_deletion() {
     let failures = migration.list_late_failures("INSERT INTO posts VALUES (7, 'a')");
     assert_eq!(failures[0].rows, [database.get_row_id("posts", &["7"])]);
 }
+
+const BOARD: &str = "CREATE TABLE cards (id TEXT PRIMARY KEY, code TEXT UNIQUE, parent TEXT REFERENCES cards);
+    CREATE TABLE notes (id INTEGER PRIMARY KEY, code TEXT REFERENCES cards (code) ON DELETE CASCADE ON UPDATE CASCADE)";
+const BOARD_ROWS: &str = "INSERT INTO cards VALUES ('a', 'A', NULL), ('b', 'B', 'a'); INSERT INTO notes VALUES (1, 'A'), (2, 'B')";
+
+/// Returns the rebuild of `cards` as Prisma generates it, which copies the rows that satisfy `filter`.
+fn format_rebuild(filter: &str) -> String {
+    format!(
+        "PRAGMA defer_foreign_keys=ON; PRAGMA foreign_keys=OFF;
+         CREATE TABLE new_cards (id TEXT PRIMARY KEY, code TEXT NOT NULL, parent TEXT REFERENCES cards (id));
+         INSERT INTO new_cards SELECT id, code, parent FROM cards WHERE {filter};
+         DROP TABLE cards; ALTER TABLE new_cards RENAME TO cards;
+         CREATE UNIQUE INDEX cards_code_key ON cards (code);
+         PRAGMA foreign_key_check; PRAGMA foreign_keys=ON; PRAGMA defer_foreign_keys=OFF;"
+    )
+}
+
+#[test]
+fn rebuild_between_foreign_key_pragmas_keeps_the_children_and_their_foreign_keys() {
+    let database = Database::new(BOARD, BOARD_ROWS);
+    let mut migration = database.migrate(&format_rebuild("TRUE"));
+    migration.apply_late_change(
+        "INSERT INTO cards VALUES ('c', 'C', 'b'); INSERT INTO notes VALUES (3, 'C')",
+    );
+    let mut output = migration.get_output();
+    assert_eq!(output.query("SELECT * FROM notes"), "1|A; 2|B; 3|C");
+    assert!(output.try_execute("DELETE FROM cards WHERE id = 'a'").is_err());
+    output.execute("DELETE FROM cards WHERE id = 'c'");
+    assert_eq!(output.query("SELECT * FROM notes"), "1|A; 2|B");
+    let plan = database.compile(&format_rebuild("id = 'a'")).unwrap();
+    assert!(plan.run(&database.create_context(), &database.snapshot).is_err());
+}
+
+#[test]
+fn statement_is_refused_if_a_pragma_would_skip_its_foreign_key_action() {
+    let database = Database::new(BOARD, BOARD_ROWS);
+    for (sql, expected) in [
+        ("DELETE FROM cards WHERE id = 'b'", "skipping the action of foreign key notes_code_fkey"),
+        ("UPDATE cards SET code = lower(code)", "skipping the action"),
+        ("DROP TABLE cards", "cannot drop table cards"),
+    ] {
+        let error =
+            database.get_compile_error(&format!("PRAGMA foreign_keys = 0; {sql}")).to_string();
+        assert!(error.contains(expected), "{sql}: {error}");
+    }
+    let sql = "PRAGMA foreign_keys = OFF; UPDATE cards SET parent = NULL; PRAGMA foreign_keys = ON;
+        DELETE FROM cards WHERE id = 'a'";
+    assert_eq!(database.migrate(sql).query("SELECT * FROM notes"), "2|B");
+}

@@ -37,6 +37,7 @@ pub use operators::{
     CompoundOperator, ConflictPolicy, DmlVerb, Frame, FrameBound, FrameUnit, JoinKind, Operator,
     SortTerm, SubqueryKind,
 };
+pub use parser::LOCKING_CLAUSES;
 pub use printer::{
     PrintedQuery, print_metered_query, print_query, print_query_with, print_unpruned_query,
 };
@@ -45,15 +46,7 @@ pub use resolver::{
     Action, Catalog, Resolved, SchemaObject, ViewCache, find_occurrences, resolve_check,
     resolve_constant, resolve_default, resolve_query, resolve_statement, resolve_stored_check,
 };
-pub use runtime::{
-    CAST_FUNCTION, CHARACTER_CAST, CHARGE_FUNCTION, CHECK_CAST_FUNCTION, CLOCK_FUNCTION, DATE_CAST,
-    EXEMPT_FUNCTION, FLOAT4_CAST, FOLD_CASE_FUNCTION, FORMAT_FUNCTION, JSON_COLLATION,
-    JSON_FIELD_FUNCTION, JSON_KEY_FUNCTION, JSON_MERGE_FUNCTION, JSON_NULLIF_FUNCTION,
-    JSON_TEXT_FUNCTION, JSONB_CAST, KEY_COLUMN, LOCAL_TIME_CAST, NORMALIZE_FUNCTION, NUMERIC_CAST,
-    PACK_FUNCTION, POSIX_MATCH_FUNCTION, SOURCE_TABLE, SPELLING_FUNCTION, TIME_ARGUMENT_CAST,
-    TIME_BOUND_CAST, TIME_SEPARATOR_CAST, find_cast_difference, get_table_name, is_invalid_time,
-    is_time_bound, normalize_text,
-};
+pub use runtime::*;
 pub use text::{
     Lexer, Token, TokenEdits, TokenKind, TokenReader, contains_phrase, get_source_text, is_keyword,
     quote_identifier, split_list, split_statements, tokenize,

@@ -70,6 +70,56 @@ pub const JSON_FIELD_FUNCTION: &str = "anabranch_json_field";
 /// The function `(document, document)` that implements `||` of `jsonb`.
 pub const JSON_MERGE_FUNCTION: &str = "anabranch_json_merge";
 
+/// The call that a PostgreSQL client's `ARRAY[...]` is respelled as.
+pub const ARRAY_CONSTRUCTOR: &str = "anabranch_array";
+/// The name in `value::NAME(subscript)`, which a PostgreSQL client's `value[subscript]` is respelled as.
+pub const SUBSCRIPT_FUNCTION: &str = "anabranch_subscript";
+/// What follows the name of the element type in that of an array type.
+pub const ARRAY_SUFFIX: &str = "[]";
+/// The function `(text, type)` that returns the canonical text of an interval or an array.
+pub const CONVERT_FUNCTION: &str = "anabranch_convert";
+/// The function `(value, type)` that returns the text of the value inside an array, also for NULL.
+pub const FORMAT_ELEMENT_FUNCTION: &str = "anabranch_format_element";
+/// The function `(array, subscript, element type)`.
+pub const ARRAY_ELEMENT_FUNCTION: &str = "anabranch_array_element";
+/// The function `(array, dimension)` that returns the array of the subscripts.
+pub const ARRAY_SUBSCRIPTS_FUNCTION: &str = "anabranch_array_subscripts";
+/// The table of the elements of some arrays. Its argument [packs](PACK_FUNCTION) each with its element type.
+pub const ARRAYS_TABLE: &str = "anabranch_arrays";
+/// The table whose argument lists [packed](PACK_FUNCTION) rows in hexadecimal, with commas between them.
+pub const PACKED_ROWS_TABLE: &str = "anabranch_packed_rows";
+/// The number of the [value columns](format_computed_column) of those two tables.
+pub const MAX_COMPUTED_COLUMN_COUNT: usize = 100;
+/// Their last column, which numbers the rows from 1.
+pub const ORDINALITY_COLUMN: &str = "ordinality";
+/// The function `(left, right, operation)`, where the operation is a text such as `time + interval`.
+pub const TIME_ARITHMETIC_FUNCTION: &str = "anabranch_time_arithmetic";
+/// The function `(interval)` that returns a blob which compares as the interval does.
+pub const INTERVAL_KEY_FUNCTION: &str = "anabranch_interval_key";
+/// As `date_part`, for an interval.
+pub const INTERVAL_PART_FUNCTION: &str = "anabranch_interval_part";
+/// The function `(intervals with commas between them, name of an aggregate)`.
+pub const INTERVAL_AGGREGATE_FUNCTION: &str = "anabranch_interval_aggregate";
+/// The function `(value, type)` that returns the value as JSON. NULL is `null` unless there is a third argument.
+pub const TO_JSON_FUNCTION: &str = "anabranch_to_json";
+/// The type for which [`TO_JSON_FUNCTION`] returns the key of a member, with its colon.
+pub const JSON_KEY_TYPE: &str = "KEY";
+/// The function `(document)` that implements `jsonb_typeof`.
+pub const JSON_TYPE_FUNCTION: &str = "anabranch_json_type";
+/// The function `(document, array of keys)` that implements `#>`.
+pub const JSON_PATH_FUNCTION: &str = "anabranch_json_path";
+/// The function `(document, key)`, which is [`JSON_PATH_FUNCTION`] for one key.
+pub const JSON_SUBSCRIPT_FUNCTION: &str = "anabranch_json_subscript";
+/// The function `(document, document)` that implements `@>`.
+pub const JSON_CONTAINS_FUNCTION: &str = "anabranch_json_contains";
+/// The function `(document, key or keys, operator)` that implements `?`, `? |` and `? &`.
+pub const JSON_HAS_KEYS_FUNCTION: &str = "anabranch_json_has_keys";
+
+/// Returns the name of the value column `index` of [`ARRAYS_TABLE`] and [`PACKED_ROWS_TABLE`].
+pub fn format_computed_column(index: usize) -> String {
+    format!("value{index}")
+}
+
 /// Returns an error message if PostgreSQL's cast of `value` to the type `target` has another result.
 pub fn find_cast_difference(value: &Value, target: &str) -> Option<String> {
     let problem = match (value, target) {

@@ -109,6 +109,8 @@ pub(crate) struct Join<'a> {
     pub kind: JoinKind,
     pub source: Source<'a>,
     pub alias: Option<Name<'a>>,
+    /// The new names of the first columns.
+    pub column_names: Vec<Name<'a>>,
     pub constraint: Option<JoinConstraint<'a>>,
 }
 
@@ -129,6 +131,15 @@ pub(crate) enum Source<'a> {
     },
     Subquery(Box<Query<'a>>),
     Joins(Vec<Join<'a>>),
+    /// A subquery that can read the items before it.
+    Lateral(Box<Query<'a>>),
+    /// `unnest(...)`.
+    Arrays {
+        arrays: Vec<Expression<'a>>,
+        has_ordinality: bool,
+        /// Whether the calls were written as result columns.
+        is_from_results: bool,
+    },
 }
 
 pub(crate) struct Expression<'a> {
@@ -187,6 +198,24 @@ impl<'a> Expression<'a> {
         Self { kind: ExpressionKind::Call(Call { name, ..Call::default() }.into()), operands }
     }
 
+    /// Returns the column `name` without a table.
+    pub fn from_column(name: String) -> Self {
+        let column = ColumnName {
+            table: None,
+            name: name.into(),
+            table_offset: 0,
+            offset: 0,
+            is_quoted: true,
+        };
+        ExpressionKind::Column(column.into()).into()
+    }
+
+    /// Returns whether this calls `name`, and has no clauses.
+    pub fn is_call_of(&self, name: &str) -> bool {
+        matches!(&self.kind, ExpressionKind::Call(call) if call.name.eq_ignore_ascii_case(name)
+            && !call.is_distinct && call.order_by.is_empty() && call.filter.is_none() && call.window.is_none())
+    }
+
     /// Returns the expression inside any collations and planner hints.
     pub fn skip_modifiers(&self) -> &Self {
         let is_hint = |name: &str| {
@@ -210,6 +239,12 @@ impl<'a> From<ExpressionKind<'a>> for Expression<'a> {
 
 impl<'a> From<Source<'a>> for Join<'a> {
     fn from(source: Source<'a>) -> Self {
-        Self { kind: JoinKind::Inner, source, alias: None, constraint: None }
+        Self {
+            kind: JoinKind::Inner,
+            source,
+            alias: None,
+            column_names: Vec::new(),
+            constraint: None,
+        }
     }
 }

@@ -4,12 +4,14 @@
 //! adds the session commands, and translates or refuses syntax that SQLite accepts with another
 //! meaning.
 
+use anabranch_client::has_side_effects;
 use anabranch_sql::{
     DmlVerb, SqlError, Statement, StatementKind, Token, TokenEdits, TokenKind, TokenReader,
-    get_source_text, split_statements, tokenize,
+    get_source_text, is_keyword, split_statements, tokenize,
 };
 
 use crate::catalog::answer_absent_catalog;
+use crate::extended_types::ExtendedWireType;
 use crate::literals::normalize_literals;
 
 /// The functions that are called without parentheses.
@@ -30,6 +32,33 @@ pub(crate) enum Command {
     CloseAll,
     /// `UNLISTEN *`, which a pool sends too. Nothing can listen.
     UnlistenAll,
+    Cursor(CursorCommand),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum CursorCommand {
+    Declare {
+        name: String,
+        query: Statement,
+        is_held: bool,
+    },
+    /// Without a `row_limit`, it fetches all rows.
+    Fetch {
+        name: String,
+        row_limit: Option<u64>,
+    },
+    Close(String),
+}
+
+impl CursorCommand {
+    /// See [`Command::format_tag`].
+    pub fn format_tag(&self, row_count: u64) -> String {
+        match self {
+            Self::Declare { .. } => "DECLARE CURSOR".into(),
+            Self::Fetch { .. } => format!("FETCH {row_count}"),
+            Self::Close(_) => "CLOSE CURSOR".into(),
+        }
+    }
 }
 
 impl Command {
@@ -51,6 +80,7 @@ impl Command {
             Self::Deallocate(None) => return "DEALLOCATE ALL".into(),
             Self::DiscardAll => return "DISCARD ALL".into(),
             Self::CloseAll => return "CLOSE CURSOR ALL".into(),
+            Self::Cursor(command) => return command.format_tag(row_count),
             Self::UnlistenAll => return "UNLISTEN".into(),
         };
         match statement.kind() {
@@ -76,11 +106,26 @@ impl Command {
 
 /// Returns the commands of `text`, or the first error in any of them.
 pub(crate) fn parse_commands(text: &str) -> Result<Vec<Command>, SqlError> {
-    let source = normalize_literals(text)?;
-    split_statements(&tokenize(&source)?).map(|tokens| parse_command(&source, tokens)).collect()
+    parse_typed_commands(text, &[])
 }
 
-fn parse_command(source: &str, tokens: &[Token<'_>]) -> Result<Command, SqlError> {
+/// As [`parse_commands`], but casts the parameters whose `declared_types` are arrays or intervals. Their
+/// values reach the engine as text.
+pub(crate) fn parse_typed_commands(
+    text: &str,
+    declared_types: &[Option<ExtendedWireType>],
+) -> Result<Vec<Command>, SqlError> {
+    let source = normalize_literals(text)?;
+    split_statements(&tokenize(&source)?)
+        .map(|tokens| parse_command(&source, tokens, declared_types))
+        .collect()
+}
+
+fn parse_command(
+    source: &str,
+    tokens: &[Token<'_>],
+    declared_types: &[Option<ExtendedWireType>],
+) -> Result<Command, SqlError> {
     let mut reader = TokenReader::new(tokens);
     let command = if reader.accept("DEALLOCATE") {
         reader.accept("PREPARE");
@@ -91,6 +136,12 @@ fn parse_command(source: &str, tokens: &[Token<'_>]) -> Result<Command, SqlError
         Command::DiscardAll
     } else if reader.accept("CLOSE ALL") {
         Command::CloseAll
+    } else if reader.accept("CLOSE") {
+        Command::Cursor(CursorCommand::Close(reader.expect_identifier()?))
+    } else if reader.accept("FETCH") {
+        Command::Cursor(parse_fetch(&mut reader)?)
+    } else if reader.accept("DECLARE") {
+        return parse_declaration(source, reader, declared_types).map(Command::Cursor);
     } else if reader.accept("UNLISTEN *") {
         Command::UnlistenAll
     } else if reader.accept("SET LOCAL") {
@@ -102,7 +153,8 @@ fn parse_command(source: &str, tokens: &[Token<'_>]) -> Result<Command, SqlError
         let text = if reader.accept("SET SESSION CHARACTERISTICS AS TRANSACTION") {
             translate_session_characteristics(source, reader)?
         } else {
-            answer_absent_catalog(tokens).map_or_else(|| translate_tokens(source, tokens), Ok)?
+            answer_absent_catalog(tokens)
+                .map_or_else(|| translate_tokens(source, tokens, declared_types), Ok)?
         };
         let statement = Statement::parse(&text)?.into_wire_statement();
         if *statement.kind() == StatementKind::Ddl {
@@ -112,6 +164,38 @@ fn parse_command(source: &str, tokens: &[Token<'_>]) -> Result<Command, SqlError
     };
     reader.expect_end()?;
     Ok(command)
+}
+
+/// Parses what follows `DECLARE`.
+fn parse_declaration(
+    source: &str,
+    mut reader: TokenReader<'_, '_>,
+    declared_types: &[Option<ExtendedWireType>],
+) -> Result<CursorCommand, SqlError> {
+    let name = reader.expect_identifier()?;
+    reader.accept("NO SCROLL");
+    reader.expect("CURSOR")?;
+    let is_held = !reader.accept("WITHOUT HOLD") && reader.accept("WITH HOLD");
+    reader.expect("FOR")?;
+    let query =
+        Statement::parse(&translate_tokens(source, reader.get_remaining(), declared_types)?)?;
+    if *query.kind() != StatementKind::Query || has_side_effects(&query) {
+        return Err(SqlError::Unsupported("a cursor for a statement that writes".into()));
+    }
+    Ok(CursorCommand::Declare { name, query: query.into_wire_statement(), is_held })
+}
+
+/// Parses what follows `FETCH`.
+fn parse_fetch(reader: &mut TokenReader<'_, '_>) -> Result<CursorCommand, SqlError> {
+    if reader.is_next(&["ABSOLUTE", "BACKWARD", "FIRST", "LAST", "PRIOR", "RELATIVE", "-"]) {
+        return Err(SqlError::Unsupported("a FETCH that does not move forward".into()));
+    }
+    let _ = reader.accept("FORWARD") || reader.accept("NEXT");
+    let count = reader.peek().and_then(|token| token.text.parse().ok()).filter(|count| *count > 0);
+    reader.take(count.is_some().into());
+    let row_limit = count.or_else(|| (!reader.accept("ALL")).then_some(1));
+    let _ = reader.accept("FROM") || reader.accept("IN");
+    Ok(CursorCommand::Fetch { name: reader.expect_identifier()?, row_limit })
 }
 
 /// Refuses a definition whose `LIKE` may rely on the default escape character, which its stored text lacks.
@@ -142,14 +226,26 @@ fn translate_session_characteristics(
     Ok(format!("SET default_transaction_isolation = {level}"))
 }
 
-fn translate_tokens(source: &str, tokens: &[Token<'_>]) -> Result<String, SqlError> {
+fn translate_tokens(
+    source: &str,
+    tokens: &[Token<'_>],
+    declared_types: &[Option<ExtendedWireType>],
+) -> Result<String, SqlError> {
+    let find_cast = |token: &Token<'_>| {
+        let index = token.text.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1)?;
+        Some(declared_types.get(index)?.as_ref()?.format_name())
+    };
     let mut edits = TokenEdits::default();
     for (index, token) in tokens.iter().enumerate() {
         let previous = tokens[..index].last();
         let mut reader = TokenReader::new(&tokens[index + 1..]);
         let replacement = match token.kind {
-            TokenKind::QuotedIdentifier if token.text.starts_with('[') => {
-                return Err(SqlError::Unsupported(format!("array syntax {:.40}", token.text)));
+            // After an operand, it is an operator of `jsonb`.
+            TokenKind::Parameter if token.text == "?" && previous.is_some_and(ends_operand) => {
+                continue;
+            }
+            TokenKind::Parameter if let Some(name) = find_cast(token) => {
+                format!("{}::{name}", token.text)
             }
             TokenKind::Parameter
                 if token.text.strip_prefix('$').is_none_or(|n| n.parse::<u16>().is_err()) =>
@@ -176,17 +272,6 @@ fn translate_tokens(source: &str, tokens: &[Token<'_>]) -> Result<String, SqlErr
             {
                 format!("{}()", token.text)
             }
-            TokenKind::Symbol if token.text == "::" => {
-                reader.accept("pg_catalog .");
-                let function = ["regclass", "regtype"].into_iter().find(|name| reader.accept(name));
-                let (Some(function), Some(start)) =
-                    (function, find_simple_operand(&tokens[..index]))
-                else {
-                    continue;
-                };
-                edits.get_text(tokens, start).insert_str(0, &format!(" {function}("));
-                ")".to_owned()
-            }
             _ => continue,
         };
         edits.replace(index, tokens.len() - reader.get_remaining().len() - index, replacement);
@@ -194,14 +279,10 @@ fn translate_tokens(source: &str, tokens: &[Token<'_>]) -> Result<String, SqlErr
     Ok(edits.apply(source, tokens))
 }
 
-/// Returns the start of the column, literal or parameter that ends `tokens`.
-fn find_simple_operand(tokens: &[Token<'_>]) -> Option<usize> {
-    match tokens {
-        [.., last] if last.kind == TokenKind::Symbol => None,
-        [.., cast, _] if cast.is_symbol("::") => None,
-        [.., _, dot, _] if dot.is_symbol(".") => Some(tokens.len() - 3),
-        _ => tokens.len().checked_sub(1),
-    }
+fn ends_operand(token: &Token<'_>) -> bool {
+    token.is_symbol(")")
+        || token.kind != TokenKind::Symbol
+            && !(token.kind == TokenKind::Word && is_keyword(token.text))
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use anabranch_base::ErrorCode;
-use anabranch_client::Error as ClientError;
+use anabranch_client::{Error as ClientError, VersionError};
 use anabranch_sql::SqlError;
 use anabranch_table::ViolationKind;
 use pgwire::error::PgWireError;
@@ -100,6 +100,10 @@ pub(crate) struct WireError {
     message: String,
     hint: Option<String>,
     constraint_name: Option<String>,
+    /// PostgreSQL's description of a duplicate key, from which ORMs take its columns.
+    detail: Option<String>,
+    /// Whether the connection belongs to another schema version than the clone.
+    pub is_outdated_connection: bool,
     /// Whether the connection ends.
     pub is_fatal: bool,
 }
@@ -107,11 +111,28 @@ pub(crate) struct WireError {
 impl WireError {
     pub fn new(sqlstate: &'static str, message: impl Into<String>) -> Self {
         let message = message.into();
-        Self { sqlstate, message, hint: None, constraint_name: None, is_fatal: false }
+        Self {
+            sqlstate,
+            message,
+            hint: None,
+            constraint_name: None,
+            detail: None,
+            is_outdated_connection: false,
+            is_fatal: false,
+        }
     }
 
     pub fn create_fatal(sqlstate: &'static str, message: impl Into<String>) -> Self {
         Self { is_fatal: true, ..Self::new(sqlstate, message) }
+    }
+
+    pub fn into_fatal(self) -> Self {
+        Self { is_fatal: true, ..self.with_hint("connect again") }
+    }
+
+    /// Keeps [`Self::is_outdated_connection`] only if `is_possible`.
+    pub fn with_outdated_connection(self, is_possible: bool) -> Self {
+        Self { is_outdated_connection: self.is_outdated_connection && is_possible, ..self }
     }
 
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
@@ -155,6 +176,7 @@ impl WireError {
             (b'V', Some(severity)),
             (b'C', Some(self.sqlstate)),
             (b'M', Some(&self.message)),
+            (b'D', self.detail.as_deref()),
             (b'H', self.hint.as_deref()),
             (b'n', self.constraint_name.as_deref()),
         ];
@@ -174,14 +196,22 @@ impl From<ClientError> for WireError {
             },
             error => error,
         };
-        let constraint_name = match &error {
-            ClientError::Sql(SqlError::Constraint(violation)) => {
-                Some(violation.constraint_name.clone())
-            }
-            _ => None,
-        };
+        let violation =
+            if let ClientError::Sql(SqlError::Constraint(it)) = &error { Some(it) } else { None };
+        let constraint_name = violation.map(|violation| violation.constraint_name.clone());
+        let duplicate = violation.filter(|violation| violation.kind == ViolationKind::Unique);
+        let detail =
+            duplicate.map(|it| format!("Key ({})=(...) already exists.", it.columns.join(", ")));
+        let is_outdated_connection =
+            matches!(error, ClientError::SchemaVersion(VersionError::Unexpected { .. }));
         let converted = Self::new(get_sqlstate(&error), error.to_string());
-        Self { hint: error.get_hint(), constraint_name, ..converted }
+        Self {
+            hint: error.get_hint(),
+            constraint_name,
+            detail,
+            is_outdated_connection,
+            ..converted
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 mod catalog;
 mod command;
 mod error;
+mod extended_types;
 mod literals;
 mod numeric;
 mod registry;

@@ -1,7 +1,8 @@
 //! Respells the strings and comments whose extent PostgreSQL and SQLite disagree on: escape
-//! strings, dollar-quoted strings and nested comments. This precedes tokenizing.
+//! strings, dollar-quoted strings and nested comments. Brackets, with which SQLite quotes a name, become
+//! the syntax of arrays that needs none. This precedes tokenizing.
 
-use anabranch_sql::SqlError;
+use anabranch_sql::{ARRAY_CONSTRUCTOR, SUBSCRIPT_FUNCTION, SqlError};
 
 /// Returns `source` with standard string literals, and with a space for each block comment.
 pub(crate) fn normalize_literals(source: &str) -> Result<String, SqlError> {
@@ -25,9 +26,24 @@ pub(crate) fn normalize_literals(source: &str) -> Result<String, SqlError> {
                     })?;
                 (value.len() + 2 * delimiter.len(), Some(quote_string(value)))
             }
+            [b'[', ..] => match rest[1..].trim_start().strip_prefix(']') {
+                Some(suffix) => (rest.len() - suffix.len(), Some(" ARRAY ".to_owned())),
+                None => (1, Some(format!("::{SUBSCRIPT_FUNCTION}("))),
+            },
+            [b']', ..] => (1, Some(")".to_owned())),
             _ if is_word_character(first) => {
                 let is_end = |character| !is_word_character(character) && character != '$';
-                (rest.find(is_end).unwrap_or(rest.len()), None)
+                let (word, suffix) = rest.split_at(rest.find(is_end).unwrap_or(rest.len()));
+                match suffix
+                    .trim_start()
+                    .strip_prefix('[')
+                    .filter(|_| word.eq_ignore_ascii_case("ARRAY"))
+                {
+                    Some(elements) => {
+                        (rest.len() - elements.len(), Some(format!("{ARRAY_CONSTRUCTOR}(")))
+                    }
+                    None => (word.len(), None),
+                }
             }
             _ => (1, None),
         };

@@ -15,6 +15,7 @@ use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDe
 
 use crate::command::Command;
 use crate::error::{Result, WireError, sqlstate};
+use crate::extended_types::{ExtendedWireType, OID_ARRAY_OID};
 use crate::transport::write_message;
 use crate::values::{Format, WireType, convert_value, encode_value};
 
@@ -50,7 +51,9 @@ impl ResultShape {
         let describe = |(column, format): (&ResultColumn, Format)| {
             let wire_type = WireType::from_column_type(get_result_type(column));
             let name = simplify_column_name(&column.name, &self.text).to_owned();
-            FieldDescription::new(name, 0, 0, wire_type.oid, wire_type.length, -1, format as i16)
+            let (oid, length) = find_extended_type(column)
+                .map_or((wire_type.oid, wire_type.length), |it| (it.get_oid(), -1));
+            FieldDescription::new(name, 0, 0, oid, length, -1, format as i16)
         };
         RowDescription::new(self.columns.iter().zip(self.list_formats()).map(describe).collect())
     }
@@ -58,6 +61,14 @@ impl ResultShape {
     fn list_formats(&self) -> impl Iterator<Item = Format> {
         self.formats.iter().copied().chain(std::iter::repeat(Format::Text))
     }
+}
+
+fn find_extended_type(column: &ResultColumn) -> Option<ExtendedWireType> {
+    // asyncpg looks up each array type except `oid[]` and `text[]`. That query has this column, which is NULL.
+    if column.name == "attrtypoids" && column.extended_type.is_some() {
+        return ExtendedWireType::find_by_oid(OID_ARRAY_OID);
+    }
+    ExtendedWireType::from_type(column.extended_type?)
 }
 
 fn get_result_type(column: &ResultColumn) -> ColumnType {
@@ -144,7 +155,12 @@ impl<'a> ResultWriter<'a> {
             if !value.is_null() {
                 let converted = convert_value(value, get_result_type(column));
                 let converted = converted.ok_or_else(|| create_type_error(value, column))?;
-                encode_value(&converted, format, message);
+                match find_extended_type(column).filter(|_| format == Format::Binary) {
+                    Some(extended_type) => {
+                        extended_type.encode_binary(&converted.to_string(), message)?
+                    }
+                    None => encode_value(&converted, format, message),
+                }
                 write_length(message, length_offset, length_offset + size_of::<i32>())?;
             }
         }
@@ -177,6 +193,7 @@ impl RowSink for ResultWriter<'_> {
         let is_as_described = columns.len() == self.shape.columns.len()
             && columns.iter().zip(&self.shape.columns).all(|(actual, described)| {
                 actual.name == described.name
+                    && actual.extended_type == described.extended_type
                     && actual.column_type.is_none_or(|known| Some(known) == described.column_type)
             });
         if !self.shape.should_describe && !is_as_described {

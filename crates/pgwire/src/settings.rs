@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anabranch_sql::SqlError;
+
 use crate::error::{Result, WireError, sqlstate};
 use crate::startup::StartupParameters;
 
@@ -27,12 +29,13 @@ enum Rule {
 
 /// The name, the default, the accepted values, and whether the client is told of the value.
 #[rustfmt::skip]
-const SETTINGS: [(&str, &str, Rule, bool); 24] = [
+const SETTINGS: [(&str, &str, Rule, bool); 26] = [
     ("application_name", "", Rule::Any, true),
     ("bytea_output", "hex", Rule::Equivalent(&[]), false),
     ("client_encoding", "UTF8", Rule::Equivalent(&["unicode", "sqlascii"]), true),
     ("client_min_messages", "notice", Rule::Any, false),
     ("DateStyle", "ISO, MDY", Rule::Equivalent(&["iso", "isoymd", "isodmy"]), true),
+    ("default_table_access_method", "heap", Rule::Equivalent(&[]), false),
     ("default_transaction_isolation", "repeatable read", ISOLATION_LEVELS, false),
     ("default_transaction_read_only", "off", Rule::Equivalent(&["false"]), true),
     ("extra_float_digits", "1", Rule::Any, false),
@@ -40,6 +43,7 @@ const SETTINGS: [(&str, &str, Rule, bool); 24] = [
     ("in_hot_standby", "off", Rule::Equivalent(&[]), true),
     ("integer_datetimes", "on", Rule::Equivalent(&[]), true),
     ("IntervalStyle", "postgres", Rule::Any, true),
+    ("jit", "off", Rule::Equivalent(&[]), false),
     ("lock_timeout", "0", Rule::Equivalent(&[]), false),
     ("max_identifier_length", "63", Rule::Equivalent(&[]), false),
     ("search_path", "public", Rule::Equivalent(&["userpublic", "pgcatalogpublic"]), false),
@@ -97,6 +101,23 @@ impl Settings {
 /// Returns the canonical spelling of the setting `name`.
 pub(crate) fn get_setting_name(name: &str) -> Result<&'static str> {
     Ok(find_setting(name)?.0)
+}
+
+/// Implements `current_setting`, or `set_config` with `new_value`, for a setting that no session can change.
+pub(crate) fn get_fixed_value(
+    name: &str,
+    new_value: Option<&str>,
+) -> Result<&'static str, SqlError> {
+    let (name, default, rule, _) = find_setting(name).map_err(WireError::into_sql_error)?;
+    if !matches!(rule, Rule::Equivalent(_)) || name.starts_with("transaction_") {
+        return Err(SqlError::Unsupported(format!(
+            "{name} in a function, unlike in SHOW and SET,"
+        )));
+    }
+    Settings::default()
+        .set_value(name, new_value.unwrap_or(default))
+        .map_err(WireError::into_sql_error)?;
+    Ok(default)
 }
 
 fn find_setting(name: &str) -> Result<(&'static str, &'static str, Rule, bool)> {

@@ -9,6 +9,7 @@ use anabranch_table::{
 };
 
 use crate::error::{Result, WireError, sqlstate};
+use crate::extended_types::OID_ARRAY_OID;
 use crate::numeric::{format_binary_numeric, parse_nearest_real};
 
 /// 2000-01-01, from which PostgreSQL counts, in microseconds since the Unix epoch.
@@ -44,6 +45,8 @@ impl Format {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct WireType {
     pub oid: u32,
+    /// The OID of an array of this type.
+    pub array_oid: u32,
     /// The name in `pg_type`.
     pub name: &'static str,
     /// The name in SQL.
@@ -58,33 +61,34 @@ pub(crate) const WIRE_TYPES: [WireType; 19] = {
     use ColumnType::*;
     const fn define(
         oid: u32,
+        array_oid: u32,
         name: &'static str,
         sql_name: &'static str,
         length: i16,
         column_type: ColumnType,
     ) -> WireType {
-        WireType { oid, name, sql_name, length, column_type }
+        WireType { oid, array_oid, name, sql_name, length, column_type }
     }
     [
-        define(20, "int8", "bigint", 8, Integer),
-        define(701, "float8", "double precision", 8, Real),
-        define(25, "text", "text", -1, Text),
-        define(17, "bytea", "bytea", -1, Blob),
-        define(16, "bool", "boolean", 1, Boolean),
-        define(1184, "timestamptz", "timestamp with time zone", 8, Timestamp),
-        define(JSONB_OID, "jsonb", "jsonb", -1, Json),
-        define(2950, "uuid", "uuid", 16, Uuid),
-        define(21, "int2", "smallint", 2, Integer),
-        define(23, "int4", "integer", 4, Integer),
-        define(26, "oid", "oid", 4, Integer),
-        define(700, "float4", "real", 4, Real),
-        define(NUMERIC_OID, "numeric", "numeric", -1, Real),
-        define(19, "name", "name", -1, Text),
-        define(1042, "bpchar", "character", -1, Text),
-        define(1043, "varchar", "character varying", -1, Text),
-        define(DATE_OID, "date", "date", 4, Timestamp),
-        define(LOCAL_TIME_OID, "timestamp", "timestamp without time zone", 8, Timestamp),
-        define(114, "json", "json", -1, Json),
+        define(20, 1016, "int8", "bigint", 8, Integer),
+        define(701, 1022, "float8", "double precision", 8, Real),
+        define(25, 1009, "text", "text", -1, Text),
+        define(17, 1001, "bytea", "bytea", -1, Blob),
+        define(16, 1000, "bool", "boolean", 1, Boolean),
+        define(1184, 1185, "timestamptz", "timestamp with time zone", 8, Timestamp),
+        define(JSONB_OID, 3807, "jsonb", "jsonb", -1, Json),
+        define(2950, 2951, "uuid", "uuid", 16, Uuid),
+        define(21, 1005, "int2", "smallint", 2, Integer),
+        define(23, 1007, "int4", "integer", 4, Integer),
+        define(26, OID_ARRAY_OID, "oid", "oid", 4, Integer),
+        define(700, 1021, "float4", "real", 4, Real),
+        define(NUMERIC_OID, 1231, "numeric", "numeric", -1, Real),
+        define(19, 1003, "name", "name", -1, Text),
+        define(1042, 1014, "bpchar", "character", -1, Text),
+        define(1043, 1015, "varchar", "character varying", -1, Text),
+        define(DATE_OID, 1182, "date", "date", 4, Timestamp),
+        define(LOCAL_TIME_OID, 1115, "timestamp", "timestamp without time zone", 8, Timestamp),
+        define(114, 199, "json", "json", -1, Json),
     ]
 };
 

@@ -126,6 +126,7 @@ impl Engine {
             parameters,
             ValueType::from_parameter,
         )?;
+        plan.check_result_types()?;
         if parameters.len() < plan.parameters.len() {
             return Err(SqlError::ParameterCount {
                 expected: plan.parameters.len(),

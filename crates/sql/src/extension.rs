@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anabranch_frontend::{Column, ValueType};
 use anabranch_table::{ColumnType, Row, Snapshot, Value};
 
-use crate::{ReadSet, SqlError};
+use crate::{ExtendedType, ReadSet, SqlError};
 
 /// The rows of an [`ExternalTable`], each with one value per column.
 pub type ExternalRows = Box<dyn Iterator<Item = Result<Row, SqlError>>>;
@@ -34,6 +34,8 @@ pub struct ExternalTable {
     pub name: String,
     /// The name and type of each column.
     pub columns: Vec<(String, ColumnType)>,
+    /// The index of each TEXT column that spells an array or an interval, with that type.
+    pub extended_columns: Vec<(usize, ExtendedType)>,
     /// The names of at most 30 arguments, which must differ from those of the columns.
     pub parameters: Vec<String>,
     /// Starts a scan, given the statement's snapshot, one value per parameter (NULL if omitted), and
@@ -53,7 +55,11 @@ impl ExternalTable {
             value_type,
             is_hidden,
         };
-        columns.chain(parameters).map(create_column).collect()
+        let mut columns: Vec<_> = columns.chain(parameters).map(create_column).collect();
+        for (index, extended_type) in &self.extended_columns {
+            columns[*index].value_type = extended_type.to_value_type();
+        }
+        columns
     }
 }
 

@@ -17,6 +17,7 @@ mod dml;
 mod engine;
 mod error;
 mod evaluator;
+mod extended;
 mod extension;
 pub mod limits;
 mod metered;
@@ -35,9 +36,9 @@ mod transaction;
 mod violation;
 
 pub use anabranch_frontend::{
-    ConflictPolicy, DmlVerb, KEY_COLUMN, SOURCE_TABLE, StatementError, Token, TokenEdits,
-    TokenKind, TokenReader, contains_phrase, get_source_text, quote_identifier, split_list,
-    split_statements, strip_marker, tokenize,
+    ARRAY_CONSTRUCTOR, ConflictPolicy, DmlVerb, KEY_COLUMN, SOURCE_TABLE, SUBSCRIPT_FUNCTION,
+    StatementError, Token, TokenEdits, TokenKind, TokenReader, contains_phrase, get_source_text,
+    is_keyword, quote_identifier, split_list, split_statements, strip_marker, tokenize,
 };
 pub use deterministic::{DeterministicEngine, QueryInfo, QueryLimits, RowSelection, SourceRows};
 pub use engine::{Engine, InterruptHandle, describe_views, require_synced_table};
@@ -46,6 +47,7 @@ pub use evaluator::{
     CheckEvaluator, estimate_check_cost, evaluate_constant, evaluate_expression,
     find_check_violations,
 };
+pub use extended::{Array, ExtendedType, Interval};
 pub use extension::{ExternalFunction, ExternalRows, ExternalTable, UsedColumns};
 pub use metered::{Script, ScriptEngine, ScriptFailure, ScriptOutput, ScriptStatement};
 pub use operation_log::{LinkedCells, OperationLog, OperationRecorder, RowSource};

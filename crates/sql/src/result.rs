@@ -3,7 +3,7 @@
 use anabranch_table::{ColumnType, Row, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::SqlError;
+use crate::{ExtendedType, SqlError};
 
 /// A column of a result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +12,8 @@ pub struct ResultColumn {
     pub name: String,
     /// The type, if the statement determines one for all rows.
     pub column_type: Option<ColumnType>,
+    /// The array or interval that its TEXT values spell.
+    pub extended_type: Option<ExtendedType>,
 }
 
 /// Receives a result as it is computed. A statement can still fail after some of its rows.
@@ -87,6 +89,8 @@ pub struct Description {
     pub local_time_parameters: Vec<usize>,
     /// The indexes of the parameters that are cast with `::int`.
     pub rounded_parameters: Vec<usize>,
+    /// The index of each TEXT parameter that spells an array or an interval, with that type.
+    pub extended_parameters: Vec<(usize, ExtendedType)>,
     /// The result columns. The type of a computed one is a prediction: a BOOLEAN may arrive as 0
     /// or 1, and a REAL as an INTEGER. DML without `RETURNING` has none.
     pub columns: Vec<ResultColumn>,

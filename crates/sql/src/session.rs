@@ -10,7 +10,7 @@ use crate::dml::DmlPlan;
 use crate::optimizer::force_sort;
 use crate::scan::get_size_class;
 use crate::sqlite::{Connection, ConnectionOptions, Mode, Query};
-use crate::{Description, ResultColumn, SqlError, Statement, StatementKind};
+use crate::{Description, ExtendedType, ResultColumn, SqlError, Statement, StatementKind};
 
 /// The number of statements above which the cache is emptied.
 const MAX_CACHED_STATEMENT_COUNT: usize = 256;
@@ -38,6 +38,29 @@ pub(crate) struct Plan {
 pub(crate) enum PlanAction {
     Query(Query),
     Dml(Box<DmlPlan>),
+}
+
+impl Plan {
+    /// Returns the query whose rows the caller receives.
+    fn get_result(&self) -> Option<&Query> {
+        match &self.action {
+            PlanAction::Query(query) => Some(query),
+            PlanAction::Dml(plan) => plan.returning.as_ref(),
+        }
+    }
+
+    /// Fails if a result column is an interval, unless a PostgreSQL client receives it. Another caller would get
+    /// text where it may expect seconds.
+    pub(crate) fn check_result_types(&self) -> Result<(), SqlError> {
+        let mut columns = self.get_result().into_iter().flat_map(|query| &query.info.columns);
+        if self.role == TextRole::WireStatement
+            || columns.all(|it| it.extended_type != Some(ExtendedType::Interval))
+        {
+            return Ok(());
+        }
+        let message = "a result cannot be an interval; write extract(epoch FROM x) for its seconds, or x::text";
+        Err(SqlError::Invalid(message.into()))
+    }
 }
 
 impl PlanAction {
@@ -100,13 +123,11 @@ impl Session {
             }
             plan = get_plan(&parameter_types)?;
         }
-        let result = match &plan.action {
-            PlanAction::Query(query) => Some(query),
-            PlanAction::Dml(plan) => plan.returning.as_ref(),
-        };
+        let result = plan.get_result();
         let columns = result.iter().flat_map(|query| &query.printed.columns).map(|column| {
             let column_type = column.value_type.predict_column_type();
-            ResultColumn { name: column.name.clone(), column_type }
+            let extended_type = ExtendedType::from_value_type(column.value_type);
+            ResultColumn { name: column.name.clone(), column_type, extended_type }
         });
         let is_undeclared = |index: &usize| declared_types.get(*index).is_none_or(Option::is_none);
         let undeclared = || (0..parameter_types.len()).filter(is_undeclared);
@@ -148,6 +169,11 @@ impl Session {
                 .collect(),
             rounded_parameters: (0..parameter_types.len())
                 .filter(|&index| first_plan.parameters[index].has_integer_cast)
+                .collect(),
+            extended_parameters: (plan.parameters.iter().enumerate())
+                .filter_map(|(index, it)| {
+                    Some((index, ExtendedType::from_value_type(it.extended_type?)?))
+                })
                 .collect(),
             columns: columns.collect(),
             parameter_types,

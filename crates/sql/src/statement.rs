@@ -1,6 +1,8 @@
 //! Splits a script into statements and classifies them without a schema.
 
-use anabranch_frontend::{DmlVerb, Lexer, TextRole, Token, TokenReader, get_source_text};
+use anabranch_frontend::{
+    DmlVerb, LOCKING_CLAUSES, Lexer, TextRole, Token, TokenReader, get_source_text,
+};
 
 use crate::SqlError;
 use crate::limits::{MAX_NESTING_DEPTH, MAX_STATEMENT_BYTES};
@@ -49,6 +51,7 @@ pub struct Statement {
     text: String,
     kind: StatementKind,
     role: TextRole,
+    locks_rows: bool,
 }
 
 impl Statement {
@@ -68,6 +71,11 @@ impl Statement {
     /// Returns the classification.
     pub fn kind(&self) -> &StatementKind {
         &self.kind
+    }
+
+    /// Returns whether one of its queries has `FOR UPDATE` or the like, for which the caller must take a lock.
+    pub fn locks_rows(&self) -> bool {
+        self.locks_rows
     }
 
     /// Marks the statement as a PostgreSQL client's, in whose `LIKE` patterns a backslash escapes.
@@ -107,6 +115,10 @@ pub fn parse_statements(script: &str) -> Result<Vec<Statement>, SqlError> {
                 text,
                 kind: classify_statement(&tokens)?,
                 role: TextRole::Statement,
+                locks_rows: (0..tokens.len()).any(|index| {
+                    tokens[index].is_keyword("FOR")
+                        && TokenReader::new(&tokens[index..]).is_next(&LOCKING_CLAUSES)
+                }),
             });
             tokens.clear();
         }
@@ -147,6 +159,9 @@ fn classify_statement(tokens: &[Token<'_>]) -> Result<StatementKind, SqlError> {
     let mut reader = TokenReader::new(tokens);
     let is_explain = reader.accept("EXPLAIN QUERY PLAN") || reader.accept("EXPLAIN");
     take_with_clause(&mut reader);
+    if reader.is_next(&["("]) {
+        return Ok(StatementKind::Query);
+    }
     let error = reader.create_error("a statement");
     let verb = reader.expect_identifier().unwrap_or_default().to_ascii_uppercase();
     let kind = match verb.as_str() {

@@ -494,6 +494,12 @@ impl Connection {
             self.require_writable()?;
             self.commit_settings.record_write(statement)?;
         }
+        if statement.locks_rows() {
+            self.require_writable()?;
+        }
+        // A claim needs no lock, because it fails if a row that it has read changes.
+        let takes_lock =
+            statement.locks_rows() && self.get_commit_mode() != crate::CommitMode::Claim;
         match (statement.kind(), &mut self.transaction) {
             (StatementKind::Set { name, value }, _) => self.set_setting(name, value)?,
             (StatementKind::Show(name), _) => self.show_setting(name, sink)?,
@@ -508,6 +514,9 @@ impl Connection {
             (StatementKind::Query | StatementKind::Dml(_), Some(transaction)) => {
                 require_branch(transaction.get_workspace(), self.branch_name.as_deref())?;
                 require_version(transaction, self.version)?;
+                if takes_lock {
+                    transaction.keep_lock()?;
+                }
                 if is_write(statement) {
                     transaction.prepare_write()?;
                 }
@@ -617,7 +626,7 @@ pub(super) fn is_write(statement: &Statement) -> bool {
 }
 
 fn describe_setting(name: &str) -> ResultColumn {
-    ResultColumn { name: name.to_owned(), column_type: Some(ColumnType::Text) }
+    ResultColumn { name: name.to_owned(), column_type: Some(ColumnType::Text), extended_type: None }
 }
 
 fn require_known_setting(name: &str) -> Result<()> {

@@ -132,6 +132,7 @@ impl<'a> Call<'a> {
 
     pub fn describe_result(&self) -> ResultColumn {
         ResultColumn {
+            extended_type: None,
             name: self.column_name.clone(),
             column_type: Some(self.procedure.result_type),
         }

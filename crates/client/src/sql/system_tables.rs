@@ -152,6 +152,7 @@ pub(super) fn register_system_tables(
         };
         let columns = columns.iter().copied().flatten();
         engine.register_table(ExternalTable {
+            extended_columns: Vec::new(),
             name: name.to_owned(),
             columns: columns.map(|&(name, column_type)| (name.to_owned(), column_type)).collect(),
             parameters: parameters.iter().map(|&name| name.to_owned()).collect(),

@@ -218,6 +218,11 @@ impl OpenTransaction {
         Ok(result)
     }
 
+    /// Takes the clone's lock for the rest of the transaction, unless it has that lock.
+    pub fn keep_lock(&mut self) -> Result<()> {
+        if self.update.is_some() { Ok(()) } else { self.change_workspace(|_| Ok(())) }
+    }
+
     /// Takes the lock, and returns the clone's state with the transaction's writes.
     fn lock(&mut self) -> Result<Workspace> {
         if self.update.is_none() {

@@ -1,14 +1,14 @@
 //! Parses expressions by precedence climbing.
 
 use super::cast::{accept_typed_literal, parse_cast, parse_cast_operator};
+use super::postgresql::{accept_special_call, parse_quantified, select_all};
 use super::query::{is_query_next, parse_named_source, parse_order_by, parse_query, parse_window};
 use super::{Parser, get_name, is_schema_name};
 use crate::limits::run_with_stack;
 use crate::operators::Precedence;
-use crate::syntax::{
-    Arm, Call, ColumnName, Expression, ExpressionKind, Name, Output, Query, Select, Window,
-};
-use crate::{Operator, Result, StatementError, SubqueryKind, Token, TokenKind};
+use crate::syntax::{Call, ColumnName, Expression, ExpressionKind, Name, Query, Window};
+use crate::typing::JSON_OPERATORS;
+use crate::{Operator, Result, StatementError, SubqueryKind, Token, TokenKind, TokenReader};
 
 /// The operators that are one token between two operands, besides `==` and `!=`.
 const BINARY_OPERATORS: [Operator; 20] = [
@@ -47,16 +47,29 @@ enum Suffix {
     Predicate,
     Collate,
     Cast,
+    /// One of [`JSON_OPERATORS`].
+    Json(&'static str),
+    TimeZone,
 }
 
 impl Suffix {
-    fn classify(token: &Token<'_>) -> Option<Self> {
+    fn classify(reader: &TokenReader<'_, '_>) -> Option<Self> {
+        let token = reader.peek()?;
         let is_spelled = |spelling: &str| token.text.eq_ignore_ascii_case(spelling);
         match token.text {
             "," | ")" => None,
             "==" => Some(Self::Binary(Operator::Equal)),
             "!=" => Some(Self::Binary(Operator::NotEqual)),
             "::" => Some(Self::Cast),
+            "#>" | "#>>" | "@>" | "?" => {
+                let next =
+                    reader.get_remaining().get(1).filter(|_| token.text == "?").map(|it| it.text);
+                let is_match = |it: &&str| {
+                    it.split_once(' ').map_or(*it == token.text, |(_, last)| Some(last) == next)
+                };
+                JSON_OPERATORS.into_iter().find(is_match).map(Self::Json)
+            }
+            _ if reader.is_next(&["AT TIME ZONE"]) => Some(Self::TimeZone),
             _ if is_spelled("COLLATE") => Some(Self::Collate),
             _ if PREDICATE_STARTS.into_iter().any(is_spelled) => Some(Self::Predicate),
             _ => BINARY_OPERATORS
@@ -70,7 +83,9 @@ impl Suffix {
         match self {
             Self::Binary(operator) => operator.get_syntax().1,
             Self::Predicate => Precedence::Equality,
-            Self::Collate => Precedence::Collate,
+            Self::Json("#>" | "#>>") => Precedence::Concatenation,
+            Self::Json(_) => Precedence::Bitwise,
+            Self::Collate | Self::TimeZone => Precedence::Collate,
             Self::Cast => Precedence::Primary,
         }
     }
@@ -90,7 +105,7 @@ fn parse_operand<'a>(
     let depth = parser.expression_depth;
     parser.record_leaf_depth(depth)?;
     let mut expression = run_with_stack(depth, || parse_prefixed(parser))?;
-    while let Some(suffix) = parser.reader.peek().and_then(Suffix::classify)
+    while let Some(suffix) = Suffix::classify(&parser.reader)
         && suffix.get_precedence() > precedence
     {
         parser.record_leaf_depth(parser.deepest_leaf + 1)?;
@@ -121,6 +136,19 @@ fn parse_suffix<'a>(
 ) -> Result<Expression<'a>> {
     parser.reader.take(usize::from(!matches!(suffix, Suffix::Predicate)));
     match suffix {
+        Suffix::Binary(operator) if parser.reader.is_next(&["ANY (", "SOME (", "ALL ("]) => {
+            parse_quantified(parser, left, operator)
+        }
+        Suffix::Json(name) => {
+            parser.reader.take(name.matches(' ').count());
+            let right = parse_operand(parser, suffix.get_precedence())?;
+            Ok(Expression::from_call(name.into(), vec![left, right]))
+        }
+        Suffix::TimeZone => {
+            parser.expect("TIME ZONE")?;
+            let zone = parse_operand(parser, suffix.get_precedence())?;
+            Ok(Expression::from_call("timezone".into(), vec![zone, left]))
+        }
         Suffix::Binary(operator) => {
             let right = parse_operand(parser, suffix.get_precedence())?;
             Ok(Expression::from_operator(operator, vec![left, right]))
@@ -231,8 +259,7 @@ fn parse_set<'a>(
 
 fn parse_table_as_query<'a>(parser: &mut Parser<'_, 'a>) -> Result<Box<Query<'a>>> {
     parser.has_query = true;
-    let (results, from) = (vec![Output::Star(None)], vec![parse_named_source(parser)?.into()]);
-    let arm = Arm::Select(Select { results, from, ..Select::default() }.into());
+    let arm = select_all(parse_named_source(parser)?);
     Ok(Query { arms: vec![arm], ..Query::default() }.into())
 }
 
@@ -335,6 +362,9 @@ fn parse_column_or_call<'a>(parser: &mut Parser<'_, 'a>) -> Result<Expression<'a
 }
 
 fn parse_call<'a>(parser: &mut Parser<'_, 'a>, name: Name<'a>) -> Result<Expression<'a>> {
+    if let Some(call) = accept_special_call(parser, &name)? {
+        return Ok(call);
+    }
     let mut call = Box::new(Call { name, ..Call::default() });
     let mut operands = Vec::new();
     if parser.accept_any(&["( )", "( * )"]).is_none() {

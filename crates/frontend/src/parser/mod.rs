@@ -5,10 +5,13 @@
 mod cast;
 mod dml;
 mod expression;
+mod postgresql;
 mod query;
 
 use std::collections::HashMap;
 
+pub use self::postgresql::LOCKING_CLAUSES;
+pub(crate) use self::postgresql::UNNEST_FUNCTION;
 use crate::limits::{
     LITERAL_BYTES_PER_NODE, MAX_EXPRESSION_DEPTH, MAX_LIST_LENGTH, MAX_NESTING_DEPTH,
     MAX_PARAMETER_COUNT, check_limit, run_with_stack,
@@ -33,7 +36,7 @@ pub(crate) fn parse_statement(text: &str) -> Result<Parsed<(Statement<'_>, bool)
     parse_text(text, |parser| {
         let is_explain = parser.accept("EXPLAIN QUERY PLAN") || parser.accept("EXPLAIN");
         let with = query::parse_with(parser)?;
-        let statement = if parser.reader.is_next(&["SELECT", "VALUES"]) {
+        let statement = if parser.reader.is_next(&["SELECT", "VALUES", "("]) {
             Statement::Query(query::parse_arms(parser, with)?)
         } else {
             Statement::Dml(dml::parse_dml(parser, with)?.into())
@@ -177,6 +180,7 @@ impl<'a> Parser<'_, 'a> {
             [first, _, third, ..] if first.is_keyword("WINDOW") && third.is_keyword("AS") => {
                 Ok(None)
             }
+            _ if postgresql::is_clause_next(self) => Ok(None),
             [first, ..] if classify_keyword(first.text) == Some(KeywordClass::Join) => Ok(None),
             _ => Ok(self.accept_name()),
         }

@@ -1,20 +1,28 @@
 //! Parses queries.
 
 use super::expression::{parse_expression, parse_expression_list, parse_row};
+use super::postgresql::{UNNEST_FUNCTION, accept_locking_clause, expand_result_arrays, into_arm};
 use super::{Parser, get_name};
 use crate::limits::{MAX_ARM_COUNT, MAX_JOIN_ITEM_COUNT, check_limit};
 use crate::syntax::{
-    Arm, CommonTable, Expression, Join, JoinConstraint, Ordering, Output, Query, Select, Source,
-    Window,
+    Arm, CommonTable, Expression, ExpressionKind, Join, JoinConstraint, Ordering, Output, Query,
+    Select, Source, Window,
 };
 use crate::{
-    CompoundOperator, Frame, FrameBound, JoinKind, Result, SortTerm, StatementError,
-    get_source_text,
+    CompoundOperator, Frame, FrameBound, JoinKind, Operator, Result, SortTerm, StatementError,
+    TokenReader, get_source_text,
 };
 
 /// Returns whether a query in parentheses is next.
 pub(super) fn is_query_next(parser: &Parser<'_, '_>) -> bool {
-    parser.reader.is_next(&["( SELECT", "( WITH", "( VALUES"])
+    let (tokens, starts) = (parser.reader.get_remaining(), ["SELECT", "WITH", "VALUES"]);
+    let depth = tokens.iter().take_while(|token| token.is_symbol("(")).count();
+    if depth == 0 || !tokens.get(depth).is_some_and(|token| token.is_any_keyword(&starts)) {
+        return false;
+    }
+    // More parentheses start an expression or joins, unless they enclose the first arm.
+    let mut reader = TokenReader::new(&tokens[1..]);
+    depth == 1 || reader.take_group().is_ok() && reader.is_next(&["UNION", "INTERSECT", "EXCEPT"])
 }
 
 pub(super) fn parse_query<'a>(parser: &mut Parser<'_, 'a>) -> Result<Box<Query<'a>>> {
@@ -48,6 +56,8 @@ pub(super) fn parse_arms<'a>(
     while query.arms.len() == query.operators.len() {
         query.arms.push(if parser.accept("VALUES") {
             Arm::Values(parser.parse_unbounded_list(parse_row)?)
+        } else if parser.reader.is_next(&["("]) {
+            into_arm(parser.parse_parenthesized(parse_query)?)
         } else {
             Arm::Select(parse_select(parser)?)
         });
@@ -56,6 +66,7 @@ pub(super) fn parse_arms<'a>(
     }
     if let Some(Arm::Select(_)) = query.arms.last() {
         query.ordering = parse_ordering(parser)?;
+        accept_locking_clause(parser)?;
     }
     Ok(query)
 }
@@ -78,7 +89,7 @@ fn parse_select<'a>(parser: &mut Parser<'_, 'a>) -> Result<Box<Select<'a>>> {
             Ok((name, parse_window(parser)?))
         })?;
     }
-    Ok(select)
+    expand_result_arrays(&mut select).map(|()| select)
 }
 
 pub(super) fn parse_output<'a>(parser: &mut Parser<'_, 'a>) -> Result<Output<'a>> {
@@ -102,14 +113,41 @@ pub(super) fn parse_output<'a>(parser: &mut Parser<'_, 'a>) -> Result<Output<'a>
 
 pub(super) fn parse_ordering<'a>(parser: &mut Parser<'_, 'a>) -> Result<Ordering<'a>> {
     let terms = parse_order_by(parser)?;
-    let mut parse_count = |phrase| Ok(parser.parse_clause(phrase, parse_expression)?.map(Box::new));
-    let (limit, offset) = match parse_count("LIMIT")? {
-        None => (None, None),
-        // In `LIMIT a, b`, the offset comes first.
-        offset if let Some(limit) = parse_count(",")? => (Some(limit), offset),
-        limit => (limit, parse_count("OFFSET")?),
+    let (mut limit, mut offset) = (accept_limit(parser)?, None);
+    // In `LIMIT a, b`, the offset comes first.
+    if limit.is_some()
+        && let Some(count) = parser.parse_clause(",", parse_expression)?
+    {
+        offset = limit.replace(count);
+    } else if parser.accept("OFFSET") {
+        offset = Some(parse_expression(parser)?);
+        parser.accept_any(&["ROWS", "ROW"]);
+        limit = Some(match limit {
+            Some(count) => count,
+            None => accept_limit(parser)?.unwrap_or_else(create_absent_limit),
+        });
+    }
+    Ok(Ordering { terms, limit: limit.map(Box::new), offset: offset.map(Box::new) })
+}
+
+fn accept_limit<'a>(parser: &mut Parser<'_, 'a>) -> Result<Option<Expression<'a>>> {
+    if parser.accept("LIMIT ALL") {
+        return Ok(Some(create_absent_limit()));
+    }
+    if parser.accept_any(&["FETCH FIRST", "FETCH NEXT"]).is_none() {
+        return parser.parse_clause("LIMIT", parse_expression);
+    }
+    let count = match parser.reader.is_next(&["ROWS", "ROW"]) {
+        true => ExpressionKind::Number("1").into(),
+        false => parse_expression(parser)?,
     };
-    Ok(Ordering { terms, limit, offset })
+    parser.accept_any(&["ROWS", "ROW"]);
+    parser.expect("ONLY").map(|()| Some(count))
+}
+
+/// Returns SQLite's limit for all rows.
+fn create_absent_limit<'a>() -> Expression<'a> {
+    Expression::from_operator(Operator::Negate, vec![ExpressionKind::Number("1").into()])
 }
 
 pub(super) fn parse_order_by<'a>(
@@ -224,13 +262,32 @@ fn accept_constraint<'a>(parser: &mut Parser<'_, 'a>) -> Result<Option<JoinConst
 fn parse_item<'a>(parser: &mut Parser<'_, 'a>) -> Result<Join<'a>> {
     let mut item: Join<'a> = if is_query_next(parser) {
         Source::Subquery(parser.parse_parenthesized(parse_query)?).into()
+    } else if parser.reader.is_next(&["LATERAL ( SELECT", "LATERAL ( WITH", "LATERAL ( VALUES"]) {
+        parser.reader.take(1);
+        Source::Lateral(parser.parse_parenthesized(parse_query)?).into()
     } else if parser.reader.is_next(&["("]) {
         let mut joins = parser.parse_parenthesized(parse_joins)?;
         if joins.len() == 1 { joins.remove(0) } else { Source::Joins(joins).into() }
     } else {
-        parse_named_source(parser)?.into()
+        // A function can always read the items before it.
+        if matches!(parser.reader.get_remaining(), [first, _, third, ..] if first.is_keyword("LATERAL") && third.is_symbol("("))
+        {
+            parser.reader.take(1);
+        }
+        match parse_named_source(parser)? {
+            Source::Named { name, arguments: Some(arrays), .. }
+                if name.eq_ignore_ascii_case(UNNEST_FUNCTION) =>
+            {
+                let has_ordinality = parser.accept("WITH ORDINALITY");
+                Source::Arrays { arrays, has_ordinality, is_from_results: false }.into()
+            }
+            source => source.into(),
+        }
     };
-    item.alias = parser.accept_alias()?.or(item.alias);
+    if let Some(alias) = parser.accept_alias()? {
+        (item.alias, item.column_names) =
+            (Some(alias), parser.accept_name_list()?.unwrap_or_default());
+    }
     if parser.accept_any(&["INDEXED BY", "NOT INDEXED"]) == Some("INDEXED BY") {
         return Err(StatementError::Unsupported("INDEXED BY".into()));
     }

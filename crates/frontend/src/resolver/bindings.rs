@@ -8,9 +8,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use super::catalog::ROWID_COLUMN;
+use crate::typing::add_affinity;
 use crate::{
-    Column, ColumnReference, Expression, ExpressionKind, Item, JoinKind, NodeId, Operator, Output,
-    Result, StatementError,
+    ARRAYS_TABLE, Column, ColumnReference, Expression, ExpressionKind, Item, JoinKind, NodeId,
+    Operator, Output, PACKED_ROWS_TABLE, Result, Source, StatementError,
 };
 
 /// The operands of a FROM clause, and how the expressions in its scope have used them.
@@ -37,6 +38,8 @@ pub(super) struct Binding {
     pub merged_names: Vec<String>,
     /// Whether its columns are visible only as `name.column`, like those of `excluded`.
     pub requires_qualifier: bool,
+    /// Whether the columns of its item have no affinity, although they have types.
+    lacks_affinity: bool,
 }
 
 #[derive(Clone)]
@@ -59,6 +62,7 @@ impl Binding {
             join_kind: JoinKind::Inner,
             merged_names: Vec::new(),
             requires_qualifier: false,
+            lacks_affinity: matches!(&item.source, Source::Function { name, .. } if [ARRAYS_TABLE, PACKED_ROWS_TABLE].contains(&&**name)),
         }
     }
 
@@ -96,6 +100,28 @@ impl Binding {
         self.columns.iter().enumerate().filter(|(_, column)| !column.is_hidden)
     }
 
+    /// Gives the first visible columns `names`.
+    pub fn rename_columns(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
+        if names.len() > self.list_visible_columns().count() {
+            let message = format!(
+                "{} has fewer columns than the {} names in its list",
+                self.name,
+                names.len()
+            );
+            return Err(StatementError::Invalid(message));
+        }
+        if !names.is_empty() {
+            let visible = Arc::make_mut(&mut self.columns).iter_mut().filter(|it| !it.is_hidden);
+            visible.zip(names).for_each(|(column, name)| column.name = name.as_ref().into());
+        }
+        Ok(())
+    }
+
+    /// Makes `*` omit the columns.
+    pub fn hide_columns(&mut self) {
+        Arc::make_mut(&mut self.columns).iter_mut().for_each(|column| column.is_hidden = true);
+    }
+
     pub fn merges_column(&self, name: &str) -> bool {
         self.merged_names.iter().any(|merged| merged.eq_ignore_ascii_case(name))
     }
@@ -113,7 +139,8 @@ impl Binding {
             Some(nested) => nested.output.expression.clone(),
             None => {
                 let kind = ExpressionKind::Column(ColumnReference { item: self.item, index });
-                Expression::new(kind, Vec::new(), self.columns[index].value_type)
+                let column = Expression::new(kind, Vec::new(), self.columns[index].value_type);
+                if self.lacks_affinity { add_affinity(column) } else { column }
             }
         }
     }
@@ -190,6 +217,23 @@ impl Bindings {
     fn require_column(&self, name: &str) -> Result<Expression> {
         let column = self.find_column(None, name)?;
         Ok(column.ok_or_else(|| StatementError::UnknownColumn(name.to_owned()))?.expression)
+    }
+
+    /// Returns the columns of the row that `name` denotes, if that is an operand and no column.
+    pub fn find_row(&self, name: &str) -> Result<Option<Vec<Output>>> {
+        let position = self.operands.iter().position(|it| it.name.eq_ignore_ascii_case(name));
+        let (Some(position), None) = (position, self.find_column(None, name)?) else {
+            return Ok(None);
+        };
+        if matches!(self.operands[position].join_kind, JoinKind::Left | JoinKind::Full)
+            || self.operands[position + 1..].iter().any(|it| it.join_kind.keeps_right_rows())
+        {
+            return Err(StatementError::Unsupported(format!(
+                "the whole row {name} of an outer join"
+            )));
+        }
+        self.reference_count.update(|count| count + 1);
+        self.expand_table_star(name).map(Some)
     }
 
     /// Returns the columns of `*`.

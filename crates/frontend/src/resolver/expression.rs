@@ -150,7 +150,10 @@ fn resolve_call(
     context.random_use_count += usize::from(matches!(call.name.as_str(), "random" | "randomblob"));
     call.is_aggregate = syntax.window.is_none() && is_aggregate(&call.name, arguments.len());
     let earlier_counts = call.is_aggregate.then(|| environment.list_reference_counts());
-    let arguments = resolve_expressions(context, environment, arguments)?;
+    let arguments = match resolve_row_argument(context, environment, &call.name, arguments)? {
+        Some(row) => vec![row],
+        None => resolve_expressions(context, environment, arguments)?,
+    };
     call.order_by = resolve_sort_terms(context, environment, &syntax.order_by)?;
     call.filter = resolve_condition(context, environment, syntax.filter.as_ref())?;
     if let Some(window) = &syntax.window {
@@ -163,6 +166,31 @@ fn resolve_call(
         record_aggregate(environment, &earlier_counts, &call.name)?;
     }
     create_call(&mut context.inference, call, arguments)
+}
+
+/// Returns a JSON object if `arguments` are the name of a FROM item, and the function `name` accepts its row.
+fn resolve_row_argument(
+    context: &mut Context<'_>,
+    environment: Environment<'_>,
+    name: &str,
+    arguments: &[syntax::Expression<'_>],
+) -> Result<Option<Expression>> {
+    let takes_row =
+        matches!(name, "json_agg" | "jsonb_agg" | "row_to_json" | "to_json" | "to_jsonb");
+    let columns = match (arguments, environment.scope) {
+        ([syntax::Expression { kind: Syntax::Column(column), .. }], Some(scope))
+            if takes_row && column.table.is_none() =>
+        {
+            scope.bindings.find_row(&column.name)?
+        }
+        _ => None,
+    };
+    let Some(columns) = columns else { return Ok(None) };
+    context.budget.add_subtree(Size::from_node_count(2 * columns.len()))?;
+    let members =
+        columns.into_iter().flat_map(|it| [Expression::from_text(it.name), it.expression]);
+    let call = Call { name: "json_build_object".into(), ..Call::default() };
+    create_call(&mut context.inference, call.into(), members.collect()).map(Some)
 }
 
 /// Counts an aggregate for the SELECT whose rows it combines: the innermost one that its arguments

@@ -10,8 +10,9 @@ use super::environment::{Environment, Scope};
 use super::expression::{resolve_condition, resolve_expressions};
 use super::query::resolve_query;
 use crate::limits::{MAX_EXPRESSION_DEPTH, MAX_LIST_LENGTH, check_limit};
+use crate::parser::UNNEST_FUNCTION;
 use crate::syntax::{self, JoinConstraint};
-use crate::typing::create_operation;
+use crate::typing::{create_arrays_item, create_lateral_item, create_operation};
 use crate::{
     Expression, Item, Join, JoinKind, Operator, Result, SOURCE_TABLE, Source, StatementError,
     TableRows,
@@ -34,7 +35,7 @@ impl FromClause {
         Self { bindings, joins: IncompleteJoins(vec![item.into()]) }
     }
 
-    /// Resolves the items of `joins` and their `USING` columns. An item cannot see the others.
+    /// Resolves the items of `joins` and their `USING` columns. Only `LATERAL` and `unnest` see other items.
     pub fn resolve_items(
         context: &mut Context<'_>,
         outer: Environment<'_>,
@@ -43,7 +44,7 @@ impl FromClause {
         let has_right_join = joins.iter().any(|join| join.kind.keeps_right_rows());
         let mut clause = Self::default();
         for join in joins {
-            let (item, mut binding) = resolve_item(context, outer, join)?;
+            let (item, mut binding) = resolve_item(context, outer, &clause.bindings, join)?;
             context.budget.add_subtree(Size::from_node_count(1))?;
             binding.join_kind = join.kind;
             let left = &clause.bindings.operands;
@@ -87,8 +88,10 @@ impl IncompleteJoins {
 fn resolve_item(
     context: &mut Context<'_>,
     outer: Environment<'_>,
+    left: &Bindings,
     join: &syntax::Join<'_>,
 ) -> Result<(Item, Binding)> {
+    let (left_scope, mut names) = (Scope::new(left, outer), Vec::new());
     let mut item = match &join.source {
         syntax::Source::Named { name, has_schema, .. } => {
             let environment = if *has_schema { Environment::default() } else { outer };
@@ -98,6 +101,20 @@ fn resolve_item(
             let query = resolve_query(context, outer, query)?;
             let columns = make_names_unique(query.list_columns());
             Item::new(String::new(), Source::Subquery(query.into()), columns)
+        }
+        syntax::Source::Lateral(query) => {
+            let query = resolve_query(context, left_scope.get_environment(), query)?;
+            names = query.list_columns().into_iter().map(|column| column.name).collect();
+            create_lateral_item(query)?
+        }
+        syntax::Source::Arrays { arrays, has_ordinality, .. } => {
+            let name = join.alias.as_deref().filter(|_| arrays.len() == 1);
+            names = vec![name.unwrap_or(UNNEST_FUNCTION).to_owned(); arrays.len()];
+            let arrays = resolve_expressions(context, left_scope.get_environment(), arrays)?;
+            create_arrays_item(&mut context.inference, arrays, *has_ordinality)?
+        }
+        syntax::Source::Joins(_) if !join.column_names.is_empty() => {
+            return Err(StatementError::Unsupported("a list of columns for joins".into()));
         }
         syntax::Source::Joins(joins) => {
             let alias = join.alias.as_deref().unwrap_or_default();
@@ -110,7 +127,12 @@ fn resolve_item(
     if let Some(alias) = &join.alias {
         item.name = alias.to_string();
     }
-    let binding = Binding::new(&item);
+    let mut binding = Binding::new(&item);
+    binding.rename_columns(&names)?;
+    binding.rename_columns(&join.column_names)?;
+    if let syntax::Source::Arrays { is_from_results: true, .. } = join.source {
+        binding.hide_columns();
+    }
     Ok((item, binding))
 }
 

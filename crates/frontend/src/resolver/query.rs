@@ -49,7 +49,7 @@ fn resolve_arms(
         if query.get_select().is_none() {
             check_column_counts(&query)?;
             for index in (0..query.get_column_count()).filter(|_| unifies_types) {
-                unify_alternatives(&mut context.inference, list_column_values(&mut query, index));
+                unify_alternatives(&mut context.inference, list_column_values(&mut query, index))?;
                 if syntax.operators.iter().any(|it| *it != CompoundOperator::UnionAll) {
                     check_set_operands(
                         &mut context.inference,

@@ -100,6 +100,15 @@ pub(super) fn resolve_select(
     select.having = resolve_condition(context, scope.get_environment(), syntax.having.as_ref())?;
     scope.allows_window = true;
     sort_keys.resolve_terms(context, &scope)?;
+    // PostgreSQL expands the arrays after it has aggregated the rows.
+    if let Some(syntax::Source::Arrays { is_from_results: true, .. }) =
+        syntax.from.last().map(|it| &it.source)
+        && (select.is_aggregate || bindings.window_count.get() > 0)
+    {
+        return Err(StatementError::Unsupported(
+            "unnest() beside an aggregate or a window function".into(),
+        ));
+    }
     select.has_alias_references = results.is_referenced.get();
     select.results = results.into_outputs();
     for output in select.results.iter_mut().filter(|_| syntax.is_distinct) {

@@ -1,7 +1,7 @@
 //! Splits SQL text into tokens.
 //!
 //! Token boundaries equal SQLite's, so text that is cut at a token and given to SQLite keeps its
-//! meaning. The exceptions are PostgreSQL's operators `::`, `~*`, `!~` and `!~*`, which the dialect
+//! meaning. The exceptions are PostgreSQL's operators `::`, `~*`, `!~`, `!~*`, `#>`, `#>>` and `@>`, which the dialect
 //! translates.
 
 use std::borrow::Cow;
@@ -112,8 +112,10 @@ pub struct Lexer<'a> {
     offset: usize,
 }
 
-const LONG_SYMBOLS: [&str; 14] =
-    ["!~*", "!~", "~*", "->>", "->", "::", "||", "<=", ">=", "<>", "!=", "==", "<<", ">>"];
+const LONG_SYMBOLS: [&str; 17] = [
+    "#>>", "#>", "@>", "!~*", "!~", "~*", "->>", "->", "::", "||", "<=", ">=", "<>", "!=", "==",
+    "<<", ">>",
+];
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 impl<'a> Lexer<'a> {

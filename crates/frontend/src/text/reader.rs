@@ -113,7 +113,8 @@ impl<'t, 'a> TokenReader<'t, 'a> {
         })
     }
 
-    pub(crate) fn take(&mut self, count: usize) -> &'t [Token<'a>] {
+    /// Consumes `count` tokens, which must remain, and returns them.
+    pub fn take(&mut self, count: usize) -> &'t [Token<'a>] {
         let (taken, remaining) = self.tokens.split_at(count);
         self.tokens = remaining;
         taken

@@ -5,6 +5,7 @@ use anabranch_table::{ColumnType, Value};
 use super::parameters::{can_yield_operand, list_result_values};
 use super::postgresql::{
     check_compared_casts, check_json_condition, compare_json_values, convert_extracted_values,
+    refuse_extended, unify_extended,
 };
 use super::{Inference, ValueType, unite_types};
 use crate::{
@@ -108,6 +109,13 @@ fn convert_compared_values(
     values: &mut [&mut Expression],
     comparison: Comparison,
 ) -> Result<()> {
+    refuse_extended(
+        "this comparison of",
+        values
+            .iter()
+            .map(|value| &**value)
+            .filter(|_| values[1..].iter().any(|it| !it.value_type.is_empty())),
+    )?;
     if comparison != Comparison::Selection {
         convert_extracted_values(inference, values, comparison == Comparison::Order)?;
     }
@@ -403,7 +411,8 @@ fn check_boolean_literal(inference: &Inference, text: &str, other_type: ValueTyp
 pub(crate) fn unify_alternatives(
     inference: &mut Inference,
     mut values: Vec<&mut Expression>,
-) -> ValueType {
+) -> Result<ValueType> {
+    unify_extended(inference, &mut values)?;
     let get_union = |filter: fn(&Expression) -> bool| {
         unite_types(values.iter().map(|value| &**value).filter(|value| filter(value)))
     };
@@ -431,7 +440,7 @@ pub(crate) fn unify_alternatives(
         }
         _ => {}
     }
-    unite_types(values.iter().map(|value| &**value))
+    Ok(unite_types(values.iter().map(|value| &**value)))
 }
 
 /// Converts an expression whose truth is tested. SQLite would take the text `'true'` as false.
@@ -440,6 +449,7 @@ pub(crate) fn convert_condition(
     condition: &mut Expression,
 ) -> Result<()> {
     check_json_condition(condition)?;
+    refuse_extended("a condition that is", [&*condition])?;
     inference.require_type(condition, ColumnType::Boolean);
     if is_untyped(condition) {
         normalize_value(condition, ColumnType::Boolean);
@@ -494,7 +504,7 @@ fn is_parameter(value: &Expression) -> bool {
 }
 
 /// Returns whether `value` is text that takes its type from its context, as in PostgreSQL.
-fn is_untyped(value: &Expression) -> bool {
+pub(super) fn is_untyped(value: &Expression) -> bool {
     (is_parameter(value) || value.get_text().is_some())
         && value.value_type.contains(ValueType::TEXT)
 }

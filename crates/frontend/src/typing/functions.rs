@@ -4,7 +4,7 @@ use anabranch_table::ColumnType;
 
 use super::conversions::{Comparison, convert_compared, unify_alternatives};
 use super::operations::{create_operation, infer_case, is_case_result};
-use super::postgresql::{translate_cast, translate_json_call};
+use super::postgresql::{translate_call, translate_cast, translate_json_call};
 use super::{Inference, ValueType, select_operands};
 use crate::{
     CAST_FUNCTION, CLOCK_FUNCTION, Call, DATE_CAST, Expression, ExpressionKind, NUMERIC_CAST,
@@ -17,6 +17,7 @@ pub(crate) fn is_aggregate(name: &str, argument_count: usize) -> bool {
         "max" | "min" => argument_count == 1,
         "avg" | "count" | "group_concat" | "json_group_array" | "json_group_object"
         | "jsonb_group_array" | "jsonb_group_object" | "string_agg" | "sum" | "total" => true,
+        "array_agg" | "bool_and" | "bool_or" | "every" | "json_agg" | "jsonb_agg" => true,
         _ => false,
     }
 }
@@ -24,7 +25,7 @@ pub(crate) fn is_aggregate(name: &str, argument_count: usize) -> bool {
 /// Returns whether the result of the function `name` can be its argument `index`, unchanged.
 pub(super) fn can_return(name: &str, index: usize, argument_count: usize) -> bool {
     match name {
-        "coalesce" | "ifnull" | "max" | "min" => true,
+        "coalesce" | "greatest" | "ifnull" | "least" | "max" | "min" => true,
         "if" | "iif" => is_case_result(index, argument_count, false),
         "lag" | "lead" => index != 1,
         "first_value" | "last_value" | "likelihood" | "likely" | "nth_value" | "nullif"
@@ -45,6 +46,9 @@ pub(crate) fn create_call(
     record_sort_keys(inference, &call, &arguments);
     if let Some(value_type) = translate_json_call(inference, &mut call, &mut arguments)? {
         return Ok(Expression::new(ExpressionKind::Call(call), arguments, value_type));
+    }
+    if let Some(node) = translate_call(inference, &mut call, &mut arguments)? {
+        return Ok(node);
     }
     let (name, argument_count) = (call.name.as_str(), arguments.len());
     if let (CAST_FUNCTION, [_, target]) = (name, &arguments[..])
@@ -92,7 +96,7 @@ pub(crate) fn create_call(
         let operands = vec![equality, Expression::default(), column];
         return create_operation(inference, Operator::Case { has_base: false }, operands);
     }
-    if matches!(name, "max" | "min" | "nullif") && argument_count > 1 {
+    if matches!(name, "greatest" | "least" | "max" | "min" | "nullif") && argument_count > 1 {
         convert_compared(inference, arguments.iter_mut().collect(), Comparison::Selection)?;
     }
     if let (true, [first, ..]) = (is_numeric_function(name), &arguments[..]) {
@@ -102,7 +106,7 @@ pub(crate) fn create_call(
     let value_type = match name {
         "if" | "iif" => infer_case(inference, &mut arguments, false)?,
         _ if is_returned(0) => {
-            unify_alternatives(inference, select_operands(&mut arguments, is_returned))
+            unify_alternatives(inference, select_operands(&mut arguments, is_returned))?
         }
         _ => get_result_type(name, &arguments),
     };
@@ -201,6 +205,13 @@ fn get_result_type(name: &str, arguments: &[Expression]) -> ValueType {
         | "json_set" | "json_type" | "lower" | "ltrim" | "printf" | "quote" | "replace"
         | "rtrim" | "soundex" | "sqlite_version" | "string_agg" | "trim" | "typeof" | "unistr"
         | "upper" => ValueType::TEXT,
+        // The catalog of a PostgreSQL client has these.
+        "format_type"
+        | "pg_get_constraintdef"
+        | "pg_get_expr"
+        | "pg_get_indexdef"
+        | "pg_get_viewdef"
+        | "quote_ident" => ValueType::TEXT,
         "randomblob" | "unhex" | "zeroblob" => ValueType::BLOB,
         "json" | "json_array" | "json_group_array" | "json_group_object" | "json_object" => {
             ValueType::JSON

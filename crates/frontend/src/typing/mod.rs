@@ -20,7 +20,9 @@ pub(crate) use functions::{create_call, is_aggregate};
 pub(crate) use operations::create_operation;
 pub use postgresql::TextRole;
 pub(crate) use postgresql::{
-    collate_json_values, convert_json_key, convert_json_position, convert_json_results,
+    ANY_FUNCTION, ARRAY_QUERY_FUNCTION, INTERVAL_TYPE, JSON_OPERATORS, SUBSCRIPTS_FUNCTION,
+    add_affinity, collate_json_values, convert_json_key, convert_json_position,
+    convert_json_results, create_arrays_item, create_lateral_item,
 };
 pub use value_type::ValueType;
 
@@ -35,6 +37,8 @@ use crate::{
 pub struct Parameter {
     /// The type that its first informative use calls for.
     pub inferred_type: Option<ColumnType>,
+    /// The array or interval that it is the text of.
+    pub extended_type: Option<ValueType>,
     /// Whether it is compared with something, so that a number and its text give different results.
     pub is_compared: bool,
     /// The number of its uses, and of those among them that are a cast to `DATE`.

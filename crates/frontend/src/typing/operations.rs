@@ -153,5 +153,5 @@ pub(super) fn infer_case(
     } else {
         conditions.into_iter().try_for_each(|condition| convert_condition(inference, condition))?;
     }
-    Ok(unify_alternatives(inference, select_operands(operands, is_result)))
+    unify_alternatives(inference, select_operands(operands, is_result))
 }

@@ -8,7 +8,7 @@ bitflags::bitflags! {
     /// It is a set because SQLite lets the arms of a `CASE` or of a compound query differ. Integer
     /// arithmetic counts as INTEGER, although SQLite returns a REAL when it overflows.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-    pub struct ValueType: u16 {
+    pub struct ValueType: u32 {
         /// An INTEGER.
         const INTEGER = 1;
         /// A REAL.
@@ -41,7 +41,15 @@ bitflags::bitflags! {
         const JSONB_CAST = 1 << 14;
         /// Marks the result of `->` or `->>` with a key, on a JSON value.
         const EXTRACTED = 1 << 15;
+        /// An array. Each of the first eight kinds has one of these bits.
+        const ANY_ARRAY = 0xff << 16;
+        /// An interval.
+        const INTERVAL = 1 << 24;
+        /// Marks an array of PostgreSQL's catalog whose text is like `1 2`, and whose subscripts start at 0.
+        const VECTOR = 1 << 25;
 
+        /// The kinds that no column has, and that SQLite holds as their text in PostgreSQL.
+        const EXTENDED = Self::ANY_ARRAY.bits() | Self::INTERVAL.bits() | Self::VECTOR.bits();
         /// The markers of a value's origin, which are no kinds. An untranslated text has none.
         const MARKERS = Self::JSON_CAST.bits() | Self::JSONB_CAST.bits() | Self::EXTRACTED.bits();
         /// The kinds that are true or false.
@@ -79,6 +87,21 @@ impl ValueType {
         }
     }
 
+    /// Returns the type of an array of `element_type`.
+    pub fn from_element_type(element_type: ColumnType) -> Self {
+        Self::from_bits_retain(
+            Self::from(element_type).bits() << Self::ANY_ARRAY.bits().trailing_zeros(),
+        )
+    }
+
+    /// Returns the type of the elements, if all values are arrays that have one.
+    pub fn get_element_type(self) -> Option<ColumnType> {
+        let elements = Self::from_bits_retain(
+            (self & Self::ANY_ARRAY).bits() >> Self::ANY_ARRAY.bits().trailing_zeros(),
+        );
+        elements.get_column_type().filter(|_| self.is_only(Self::ANY_ARRAY | Self::VECTOR))
+    }
+
     /// Returns whether there are values other than NULL, and all of them are of `kinds`.
     pub fn is_only(self, kinds: Self) -> bool {
         !self.is_empty() && kinds.contains(self - Self::DYNAMIC - Self::MARKERS)
@@ -95,6 +118,7 @@ impl ValueType {
             (Self::UUID, ColumnType::Uuid),
             (Self::JSON, ColumnType::Json),
             (Self::BLOB, ColumnType::Blob),
+            (Self::EXTENDED, ColumnType::Text),
         ];
         self.find_candidate(&candidates).filter(|_| self != Self::TRUTH)
     }

@@ -259,6 +259,13 @@ fn describe_function(name: &str, columns: &[frontend::Column]) -> Result<Relatio
     let key_names: &[&str] = match name {
         "json_each" => &["key", "fullkey"],
         "json_tree" => &["fullkey"],
+        frontend::ARRAYS_TABLE | frontend::PACKED_ROWS_TABLE => {
+            let hint = "write IN, json_each() or a correlated subquery";
+            return Err(MigrateError::Unsupported {
+                feature: "= ANY, unnest() or LATERAL".into(),
+                hint,
+            });
+        }
         _ => {
             let cause = format!(
                 "{name} is not a table or view of the schema, so its rows may differ between clones"

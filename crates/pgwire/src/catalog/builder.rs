@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_sql::ExternalTable;
+use anabranch_sql::{ExtendedType, ExternalTable};
 use anabranch_table::{ColumnType, Snapshot, Value};
 use parking_lot::Mutex;
 
@@ -34,7 +34,14 @@ impl CatalogSource {
     /// Starts a table that has one row for each object that `list` returns.
     pub fn define_table<T>(&self, name: &str, list: fn(&Catalog) -> Vec<T>) -> TableBuilder<T> {
         let (source, name) = (self.clone(), name.to_owned());
-        TableBuilder { source, name, list, columns: Vec::new(), readers: Vec::new() }
+        TableBuilder {
+            source,
+            name,
+            list,
+            columns: Vec::new(),
+            extended_columns: Vec::new(),
+            readers: Vec::new(),
+        }
     }
 }
 
@@ -70,6 +77,7 @@ pub(super) struct TableBuilder<T> {
     name: String,
     list: fn(&Catalog) -> Vec<T>,
     columns: Vec<(String, ColumnType)>,
+    extended_columns: Vec<(usize, ExtendedType)>,
     readers: Vec<CellReader<T>>,
 }
 
@@ -84,6 +92,12 @@ impl<T: 'static> TableBuilder<T> {
         self
     }
 
+    /// Gives the last column, which has its text, the type of an array.
+    pub fn set_extended_type(mut self, extended_type: ExtendedType) -> Self {
+        self.extended_columns.push((self.columns.len() - 1, extended_type));
+        self
+    }
+
     /// Adds columns that have `value` in every row. Spaces separate the `names`.
     pub fn add_constants(self, names: &str, value: impl Cell) -> Self {
         names.split_whitespace().fold(self, |builder, name| {
@@ -93,13 +107,20 @@ impl<T: 'static> TableBuilder<T> {
     }
 
     pub fn build(self) -> ExternalTable {
-        let Self { source, name, list, columns, readers } = self;
+        let Self { source, name, list, columns, extended_columns, readers } = self;
         let read = Arc::new(move |snapshot: &Snapshot, _: &[Value], _| {
             let create_row = |object: T| Ok(readers.iter().map(|read| read(&object)).collect());
             let objects = list(&source.get_catalog(snapshot));
             let rows: Vec<_> = objects.into_iter().map(create_row).collect();
             Ok(Box::new(rows.into_iter()) as anabranch_sql::ExternalRows)
         });
-        ExternalTable { name, columns, parameters: Vec::new(), read, list_reads: None }
+        ExternalTable {
+            name,
+            columns,
+            extended_columns,
+            parameters: Vec::new(),
+            read,
+            list_reads: None,
+        }
     }
 }

@@ -7,16 +7,25 @@ use anabranch_table::Value;
 
 use super::Identity;
 use super::builder::CatalogSource;
-use super::objects::Catalog;
-use crate::settings::SERVER_VERSION;
-use crate::values::WireType;
+use super::objects::{Catalog, format_name};
+use super::types::list_types;
+use crate::settings::{SERVER_VERSION, get_fixed_value};
 
 /// Receives the first argument, and the second or NULL. Further ones only ask for pretty printing.
 type CatalogFunction = fn(&Catalog, &Value, &Value) -> Result<Value, SqlError>;
 
-const CATALOG_FUNCTIONS: [(&str, CatalogFunction); 12] = [
+/// The catalogs by whose OIDs tools look up comments.
+const CATALOG_OIDS: [(&str, i64); 2] = [("pg_class", 1259), ("pg_constraint", 2606)];
+
+const CATALOG_FUNCTIONS: [(&str, CatalogFunction); 15] = [
     ("format_type", format_type),
-    ("regtype", format_type),
+    ("regtype", |catalog, value, other| match value {
+        Value::Text(name) => find_type_oid(name)
+            .map(Value::from)
+            .ok_or_else(|| SqlError::Unsupported(format!("the type {name}"))),
+        oid => format_type(catalog, oid, other),
+    }),
+    ("to_regtype", |_, name, _| Ok(find_type_oid(&name.to_string()).into())),
     ("regclass", convert_regclass),
     ("to_regclass", |catalog, name, _| {
         Ok(find_oid(catalog, name).map(|_| name.to_string()).into())
@@ -34,21 +43,36 @@ const CATALOG_FUNCTIONS: [(&str, CatalogFunction); 12] = [
         Ok(view.and_then(|view| view.definition.clone()).into())
     }),
     ("pg_table_is_visible", |catalog, oid, _| Ok(find_oid(catalog, oid).is_some().into())),
-    ("array_to_string", pass_null_array),
-    ("array_length", pass_null_array),
+    ("quote_ident", |_, name, _| {
+        Ok((!name.is_null()).then(|| format_name(&name.to_string())).into())
+    }),
+    ("has_schema_privilege", |_, _, _| Ok(true.into())),
+    ("current_setting", |_, name, _| Ok(get_fixed_value(&name.to_string(), None)?.into())),
+    ("set_config", |_, name, value| {
+        Ok(get_fixed_value(&name.to_string(), Some(&value.to_string()))?.into())
+    }),
 ];
 
 pub(super) fn define_functions(source: &CatalogSource) -> Vec<ExternalFunction> {
     let Identity { user, database, process_id } = source.get_identity();
     let version = format!("PostgreSQL {SERVER_VERSION} (Anabranch {})", env!("CARGO_PKG_VERSION"));
-    let constants: [(&[&str], Value); 7] = [
+    let constants: [(&[&str], Value); 8] = [
         (&["version"], version.into()),
         (&["current_user", "session_user", "pg_get_userbyid"], user.as_str().into()),
         (&["current_database", "current_catalog"], database.as_str().into()),
         (&["current_schema"], "public".into()),
         (&["pg_backend_pid"], (*process_id).into()),
         (&["pg_encoding_to_char"], "UTF8".into()),
-        (&["obj_description", "col_description", "pg_advisory_unlock_all"], Value::Null),
+        (&["pg_type_is_visible", "pg_collation_is_visible"], true.into()),
+        (
+            &[
+                "pg_get_serial_sequence",
+                "obj_description",
+                "col_description",
+                "pg_advisory_unlock_all",
+            ],
+            Value::Null,
+        ),
     ];
     let mut functions = Vec::new();
     for (names, value) in constants {
@@ -92,6 +116,12 @@ fn convert_regclass(catalog: &Catalog, value: &Value, _: &Value) -> Result<Value
             let relation = catalog.relations.iter().find(|relation| relation.oid == *oid);
             Ok(relation.map_or("-", |relation| &relation.name).into())
         }
+        name if let Some((_, oid)) = CATALOG_OIDS.iter().find(|(catalog, _)| {
+            name.to_string().trim_start_matches("pg_catalog.") == *catalog
+        }) =>
+        {
+            Ok((*oid).into())
+        }
         name => {
             find_oid(catalog, name).map(Value::from).ok_or(SqlError::UnknownTable(name.to_string()))
         }
@@ -99,8 +129,15 @@ fn convert_regclass(catalog: &Catalog, value: &Value, _: &Value) -> Result<Value
 }
 
 fn format_type(_: &Catalog, oid: &Value, _: &Value) -> Result<Value, SqlError> {
-    let wire_type = parse_oid(oid).and_then(|oid| WireType::find_by_oid(oid.try_into().ok()?));
-    Ok(wire_type.map(|wire_type| wire_type.sql_name).into())
+    let oid = parse_oid(oid);
+    Ok(list_types().find(|listed| Some(listed.oid) == oid).map(|listed| listed.sql_name).into())
+}
+
+fn find_type_oid(name: &str) -> Option<i64> {
+    let name = name.trim_start_matches("pg_catalog.").trim_matches('"').to_ascii_lowercase();
+    list_types()
+        .find(|listed| listed.name == name || listed.sql_name == name)
+        .map(|listed| listed.oid)
 }
 
 /// Returns the definition of an index, or the name of its column `number` if that is positive.
@@ -112,9 +149,4 @@ fn format_index(catalog: &Catalog, oid: &Value, number: &Value) -> Result<Value,
     }
     let index = catalog.indexes.iter().find(|index| Some(index.relation.oid) == oid);
     Ok(index.map(|index| index.definition.clone()).into())
-}
-
-/// The only arrays are access control lists in the catalog, which are NULL.
-fn pass_null_array(_: &Catalog, array: &Value, _: &Value) -> Result<Value, SqlError> {
-    if array.is_null() { Ok(Value::Null) } else { Err(SqlError::Unsupported("an array".into())) }
 }

@@ -7,13 +7,14 @@ mod functions;
 mod information_schema;
 mod objects;
 mod pg_catalog;
+mod types;
 
 use anabranch_client::Connection;
 use anabranch_sql::{Token, TokenReader, contains_phrase, split_list};
 
 use self::builder::CatalogSource;
 
-/// The catalogs of features that Anabranch lacks, which psql reads with array syntax.
+/// The catalogs of features that Anabranch lacks, which psql reads with functions that it lacks too.
 const ABSENT_CATALOGS: [&str; 6] =
     ["pg_inherits", "pg_policy", "pg_publication", "pg_rewrite", "pg_statistic_ext", "pg_trigger"];
 const AGGREGATE_FUNCTIONS: [&str; 7] =

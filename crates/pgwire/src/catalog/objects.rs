@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_sql::strip_marker;
-use anabranch_sql::{describe_views, quote_identifier};
+use anabranch_sql::{describe_views, quote_identifier, strip_marker, tokenize};
 use anabranch_table::{ChainHash, ColumnId, ColumnType, ForeignKey, Schema, TableId, TableSchema};
 use itertools::Itertools;
 
@@ -48,6 +47,8 @@ pub(super) struct Index {
     pub table: Arc<Relation>,
     pub is_primary: bool,
     pub is_unique: bool,
+    /// The [number](Attribute::number) of each column in `table`.
+    pub column_numbers: Vec<i64>,
     pub definition: String,
 }
 
@@ -66,6 +67,9 @@ pub(super) struct Constraint {
     pub index_oid: i64,
     /// The parent table of a foreign key, or 0.
     pub parent_oid: i64,
+    /// The [numbers](Attribute::number) of the columns, and of those that a foreign key refers to.
+    pub column_numbers: Vec<i64>,
+    pub parent_column_numbers: Vec<i64>,
 }
 
 #[derive(Default)]
@@ -155,12 +159,28 @@ impl Catalog {
             let name = format!("{}_pkey", table.name);
             self.add_index(owner, &name, list_columns(table, &table.primary_key), true, true);
         }
-        for index in &table.indexes {
+        // PostgreSQL has no index for a foreign key, so a tool would propose to drop it.
+        for index in table.indexes.iter().filter(|index| !index.is_implicit) {
             let columns = list_columns(table, &index.columns);
             self.add_index(owner, &index.name, columns, false, index.is_unique);
         }
         for check in &table.checks {
-            let constraint = self.create_constraint(owner, &check.name, "c", "CHECK", Vec::new());
+            let tokens = tokenize(&check.expression).unwrap_or_default();
+            let is_named = |name: &&str| {
+                tokens
+                    .iter()
+                    .any(|it| it.get_identifier().is_some_and(|it| it.eq_ignore_ascii_case(name)))
+            };
+            let names = table
+                .list_visible_columns()
+                .map(|(_, it)| &*it.name)
+                .filter(is_named)
+                .map(str::to_owned);
+            let column_numbers = self.list_column_numbers(owner, &names.collect_vec());
+            let constraint = Constraint {
+                column_numbers,
+                ..self.create_constraint(owner, &check.name, "c", "CHECK", Vec::new())
+            };
             let definition = format!("CHECK ({})", strip_marker(&check.expression));
             self.constraints.push(Constraint { definition, ..constraint });
         }
@@ -169,8 +189,16 @@ impl Catalog {
             let mut constraint =
                 self.create_constraint(owner, &key.name, "f", "FOREIGN KEY", names);
             constraint.definition += &format_reference(&schema.tables[&key.parent_table], key);
-            self.constraints
-                .push(Constraint { parent_oid: tables[&key.parent_table].oid, ..constraint });
+            let (parent, names) = (
+                &tables[&key.parent_table],
+                schema.tables[&key.parent_table].get_column_names(&key.parent_columns),
+            );
+            let parent_column_numbers = self.list_column_numbers(parent, &names);
+            self.constraints.push(Constraint {
+                parent_oid: parent.oid,
+                parent_column_numbers,
+                ..constraint
+            });
         }
     }
 
@@ -191,13 +219,30 @@ impl Catalog {
             format_name(&table.name),
             format_names(&column_names),
         );
+        let column_numbers = self.list_column_numbers(table, &column_names);
         if is_unique {
             let (code, keywords) = if is_primary { ("p", "PRIMARY KEY") } else { ("u", "UNIQUE") };
             let constraint = self.create_constraint(table, name, code, keywords, column_names);
             self.constraints.push(Constraint { index_oid: relation.oid, ..constraint });
         }
         let table = Arc::clone(table);
-        self.indexes.push(Index { relation, table, is_primary, is_unique, definition });
+        self.indexes.push(Index {
+            relation,
+            table,
+            is_primary,
+            is_unique,
+            column_numbers,
+            definition,
+        });
+    }
+
+    fn list_column_numbers(&self, table: &Relation, names: &[String]) -> Vec<i64> {
+        let start = self.attributes.partition_point(|column| column.relation.oid < table.oid);
+        let columns = &self.attributes[start..][..table.column_count as usize];
+        names
+            .iter()
+            .filter_map(|name| Some(columns.iter().find(|it| it.name == *name)?.number))
+            .collect()
     }
 
     fn create_constraint(
@@ -215,6 +260,8 @@ impl Catalog {
             code,
             keywords,
             definition: format!("{keywords} ({})", format_names(&column_names)),
+            column_numbers: self.list_column_numbers(table, &column_names),
+            parent_column_numbers: Vec::new(),
             column_names,
             index_oid: 0,
             parent_oid: 0,
@@ -244,7 +291,7 @@ fn format_reference(parent: &TableSchema, key: &ForeignKey) -> String {
     text
 }
 
-fn format_name(name: &str) -> String {
+pub(super) fn format_name(name: &str) -> String {
     let is_plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
     if is_plain { name.to_owned() } else { quote_identifier(name) }
 }

@@ -1,11 +1,14 @@
-//! The tables of `pg_catalog`, with the columns that describe Anabranch's objects or that psql reads.
+//! The tables of `pg_catalog`, with the columns that describe Anabranch's objects or that tools read.
 
+use anabranch_sql::ExtendedType::{Array, Vector};
 use anabranch_sql::ExternalTable;
+use anabranch_table::ColumnType;
+use itertools::Itertools;
 
 use super::Identity;
 use super::builder::CatalogSource;
 use super::objects::RelationKind::{Index, Table, View};
-use crate::values::WIRE_TYPES;
+use super::types::list_types;
 
 /// These are PostgreSQL's own numbers.
 const CATALOG_NAMESPACE_OID: i64 = 11;
@@ -17,9 +20,21 @@ const UTF8_ENCODING: i64 = 6;
 
 const NULL: Option<&str> = None;
 
+/// The catalogs of what Anabranch lacks, each with its columns of integers, texts and booleans.
+const EMPTY_TABLES: [(&str, &str, &str, &str); 8] = [
+    ("pg_collation", "oid collnamespace", "collname", ""),
+    ("pg_description", "objoid classoid objsubid", "description", ""),
+    ("pg_enum", "oid enumtypid enumsortorder", "enumlabel", ""),
+    ("pg_inherits", "inhrelid inhparent inhseqno", "", ""),
+    ("pg_opclass", "oid", "opcname", "opcdefault"),
+    ("pg_range", "rngtypid rngsubtype rngmultitypid", "", ""),
+    ("pg_sequence", "seqrelid seqstart seqincrement seqmin seqmax seqcache", "", "seqcycle"),
+    ("pg_tablespace", "oid", "spcname", ""),
+];
+
 pub(super) fn define_tables(source: &CatalogSource) -> Vec<ExternalTable> {
     let tables = define_schema_tables(source).into_iter().chain(define_fixed_tables(source));
-    tables.chain(define_summary_tables(source)).collect()
+    tables.chain(define_empty_tables(source)).chain(define_summary_tables(source)).collect()
 }
 
 fn define_schema_tables(source: &CatalogSource) -> [ExternalTable; 5] {
@@ -47,7 +62,10 @@ fn define_schema_tables(source: &CatalogSource) -> [ExternalTable; 5] {
         .add_constants("reloftype reltablespace reltoastrelid", 0)
         .add_constants("relhasrules relrowsecurity relforcerowsecurity relispartition", false)
         .add_constants("relpersistence", "p")
-        .add_constants("relreplident", "d");
+        .add_constants("relreplident", "d")
+        .add_constants("reltype", 0)
+        .add_constants("reloptions", NULL)
+        .set_extended_type(Array(ColumnType::Text));
     let attributes = source
         .define_table("pg_attribute", |catalog| catalog.attributes.clone())
         .add_column("attrelid", |attribute| attribute.relation.oid)
@@ -77,7 +95,13 @@ fn define_schema_tables(source: &CatalogSource) -> [ExternalTable; 5] {
         .add_column("indisunique", |index| index.is_unique)
         .add_constants("indisvalid indimmediate", true)
         .add_constants("indisclustered indisreplident indnullsnotdistinct", false)
-        .add_constants("indpred", NULL);
+        .add_column("indkey", |index| index.column_numbers.iter().join(" "))
+        .set_extended_type(Vector)
+        .add_column("indoption", |index| index.column_numbers.iter().map(|_| 0).join(" "))
+        .set_extended_type(Vector)
+        .add_column("indclass", |index| index.column_numbers.iter().map(|_| 0).join(" "))
+        .set_extended_type(Vector)
+        .add_constants("indpred indexprs", NULL);
     let constraints = source
         .define_table("pg_constraint", |catalog| catalog.constraints.clone())
         .add_column("oid", |constraint| constraint.oid)
@@ -86,13 +110,32 @@ fn define_schema_tables(source: &CatalogSource) -> [ExternalTable; 5] {
         .add_column("conrelid", |constraint| constraint.table.oid)
         .add_column("conindid", |constraint| constraint.index_oid)
         .add_column("confrelid", |constraint| constraint.parent_oid)
+        .add_column("conkey", |constraint| format_numbers(&constraint.column_numbers))
+        .set_extended_type(Array(ColumnType::Integer))
+        .add_column("confkey", |constraint| format_numbers(&constraint.parent_column_numbers))
+        .set_extended_type(Array(ColumnType::Integer))
         .add_constants("connamespace", PUBLIC_NAMESPACE_OID)
         .add_constants("conparentid", 0)
         .add_constants("condeferrable condeferred", false);
     [classes.build(), attributes.build(), defaults.build(), indexes.build(), constraints.build()]
 }
 
-fn define_fixed_tables(source: &CatalogSource) -> [ExternalTable; 5] {
+fn format_numbers(numbers: &[i64]) -> Option<String> {
+    (!numbers.is_empty()).then(|| format!("{{{}}}", numbers.iter().join(",")))
+}
+
+fn define_empty_tables(source: &CatalogSource) -> [ExternalTable; EMPTY_TABLES.len()] {
+    EMPTY_TABLES.map(|(name, integers, texts, booleans)| {
+        let table = source.define_table(name, |_| Vec::<()>::new());
+        table
+            .add_constants(integers, 0)
+            .add_constants(texts, NULL)
+            .add_constants(booleans, false)
+            .build()
+    })
+}
+
+fn define_fixed_tables(source: &CatalogSource) -> [ExternalTable; 4] {
     let Identity { database, .. } = source.get_identity();
     let namespaces = source
         .define_table("pg_namespace", |_| {
@@ -106,18 +149,19 @@ fn define_fixed_tables(source: &CatalogSource) -> [ExternalTable; 5] {
         .add_column("oid", |(oid, _)| *oid)
         .add_column("amname", |(_, name)| *name);
     let types = source
-        .define_table("pg_type", |_| WIRE_TYPES.to_vec())
-        .add_column("oid", |wire_type| i64::from(wire_type.oid))
-        .add_column("typname", |wire_type| wire_type.name)
-        .add_column("typlen", |wire_type| i64::from(wire_type.length))
+        .define_table("pg_type", |_| list_types().collect())
+        .add_column("oid", |listed| listed.oid)
+        .add_column("typname", |listed| listed.name.clone())
+        .add_column("typlen", |listed| listed.length)
+        .add_column("typarray", |listed| listed.array_oid)
+        .add_column("typelem", |listed| listed.element_oid)
         .add_constants("typnamespace", CATALOG_NAMESPACE_OID)
         .add_constants("typtype", "b")
         .add_constants("typdelim", ",")
-        .add_constants("typarray typelem typbasetype typrelid typcollation", 0);
-    let collations = source
-        .define_table("pg_collation", |_| Vec::<()>::new())
-        .add_constants("oid", 0)
-        .add_constants("collname", NULL);
+        .add_constants("typnotnull", false)
+        .add_constants("typdefault", NULL)
+        .add_constants("typtypmod", -1)
+        .add_constants("typbasetype typrelid typcollation", 0);
     let databases = source
         .define_table("pg_database", |_| vec![()])
         .add_constants("oid", 1)
@@ -128,14 +172,9 @@ fn define_fixed_tables(source: &CatalogSource) -> [ExternalTable; 5] {
         .add_constants("datlocprovider", "c")
         .add_constants("datallowconn", true)
         .add_constants("datistemplate", false)
-        .add_constants("daticulocale datacl", NULL);
-    [
-        namespaces.build(),
-        access_methods.build(),
-        types.build(),
-        collations.build(),
-        databases.build(),
-    ]
+        .add_constants("daticulocale datacl", NULL)
+        .set_extended_type(Array(ColumnType::Text));
+    [namespaces.build(), access_methods.build(), types.build(), databases.build()]
 }
 
 fn define_summary_tables(source: &CatalogSource) -> [ExternalTable; 3] {

@@ -19,13 +19,14 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
     PortalSuspended, TARGET_TYPE_BYTE_STATEMENT,
 };
-use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+use pgwire::messages::response::CommandComplete;
 
 use super::suspended::SuspendedResult;
 use super::{PROVISIONAL_LOCK_TIMEOUT, Session};
 use crate::catalog::register_catalog;
-use crate::command::{Command, parse_commands};
+use crate::command::{Command, CursorCommand, parse_typed_commands};
 use crate::error::{Result, WireError, sqlstate};
+use crate::extended_types::ExtendedWireType;
 use crate::numeric::parse_numeric;
 use crate::results::ResultShape;
 use crate::values::{DATE_OID, Format, LOCAL_TIME_OID, NUMERIC_OID, WireType, is_date_with_offset};
@@ -40,6 +41,8 @@ pub(super) struct PreparedStatement {
     /// `None` if the text is empty.
     command: Option<Command>,
     parameter_types: Vec<WireType>,
+    /// For each parameter, the array or interval that it is. Its type above is then text.
+    extended_types: Vec<Option<ExtendedWireType>>,
     /// The parameters that are text only for lack of a known type.
     untyped_parameters: Vec<usize>,
     /// Those of them that are compared with something.
@@ -88,11 +91,19 @@ impl PreparedStatement {
         if actual != expected {
             return Err(SqlError::ParameterCount { expected, actual }.into());
         }
-        let decode = |(wire_type, bytes, format): (&WireType, &Option<Bytes>, Format)| {
-            bytes.as_ref().map_or(Ok(Value::Null), |bytes| wire_type.decode_value(bytes, format))
+        let decode = |(index, bytes, format): (usize, &Option<Bytes>, Format)| match (
+            bytes,
+            self.extended_types[index],
+            format,
+        ) {
+            (None, ..) => Ok(Value::Null),
+            (Some(bytes), Some(extended_type), Format::Binary) => {
+                extended_type.decode_binary(bytes)
+            }
+            (Some(bytes), ..) => self.parameter_types[index].decode_value(bytes, format),
         };
         let formats = Format::expand_codes(codes, actual)?;
-        let inputs = izip!(&self.parameter_types, values, formats.iter().copied());
+        let inputs = izip!(0.., values, formats.iter().copied());
         let mut parameters = inputs.map(decode).collect::<Result<Vec<_>>>()?;
         for &index in &self.numeric_parameters {
             if let Value::Text(text) = &parameters[index] {
@@ -180,11 +191,15 @@ fn create_ambiguity_error(index: usize, problem: &str, hint: String) -> WireErro
 /// Returns the statement of `command`, if it only reads rows.
 fn get_plain_query(command: &Command) -> Option<&Statement> {
     let statement = command.get_statement()?;
-    (*statement.kind() == StatementKind::Query && !has_side_effects(statement)).then_some(statement)
+    let is_plain = !has_side_effects(statement) && !statement.locks_rows();
+    (*statement.kind() == StatementKind::Query && is_plain).then_some(statement)
 }
 
 fn find_declared_type(oid: u32) -> Result<Option<WireType>> {
     match WireType::find_by_oid(oid) {
+        None if ExtendedWireType::find_by_oid(oid).is_some() => {
+            Ok(Some(WireType::from_column_type(ColumnType::Text)))
+        }
         None if !UNSPECIFIED_OIDS.contains(&oid) => {
             Err(SqlError::Unsupported(format!("a parameter whose type has the OID {oid}")).into())
         }
@@ -213,14 +228,19 @@ impl Session<'_> {
             return Err(WireError::new(sqlstate::DUPLICATE_PREPARED_STATEMENT, message));
         }
         require_capacity("prepared statements", executor.statements.len(), MAX_STATEMENT_COUNT)?;
-        let mut commands = parse_commands(&parse.query)?;
+        let mut extended_types =
+            parse.type_oids.iter().map(|oid| ExtendedWireType::find_by_oid(*oid)).collect_vec();
+        let mut commands = parse_typed_commands(&parse.query, &extended_types)?;
         let command = commands.pop();
         if !commands.is_empty() {
             return Err(SqlError::Syntax("a prepared statement has one command".into()).into());
         }
         let mut types =
             parse.type_oids.into_iter().map(find_declared_type).collect::<Result<Vec<_>>>()?;
-        let statement = command.as_ref().and_then(Command::get_statement);
+        let statement = match &command {
+            Some(Command::Cursor(CursorCommand::Declare { query, .. })) => Some(query),
+            command => command.as_ref().and_then(Command::get_statement),
+        };
         let mut declared_types: Vec<_> =
             types.iter().map(|known| Some(known.as_ref()?.column_type)).collect();
         let Description {
@@ -231,7 +251,8 @@ impl Session<'_> {
             local_time_parameters,
             rounded_parameters,
             time_parameters,
-            columns,
+            extended_parameters,
+            mut columns,
             ..
         } = match statement {
             Some(statement) => executor.connection.describe(statement, &declared_types)?,
@@ -255,6 +276,21 @@ impl Session<'_> {
             None => false,
         };
         types.resize(types.len().max(inferred_types.len()), None);
+        extended_types.resize(types.len(), None);
+        for (index, extended_type) in
+            extended_parameters.into_iter().filter(|(index, _)| types[*index].is_none())
+        {
+            let written = statement.and_then(|it| ExtendedWireType::find_cast(it.text(), index));
+            extended_types[index] = written.or(ExtendedWireType::from_type(extended_type));
+        }
+        if let Some(Command::Cursor(command)) = &command {
+            let cursor = if let CursorCommand::Fetch { name, .. } = command {
+                self.cursors.get(name)
+            } else {
+                None
+            };
+            columns = cursor.map(|cursor| cursor.shape.columns.clone()).unwrap_or_default();
+        }
         for (indexes, oid) in [(local_time_parameters, LOCAL_TIME_OID), (date_parameters, DATE_OID)]
         {
             indexes.into_iter().for_each(|index| types[index] = WireType::find_by_oid(oid));
@@ -268,6 +304,7 @@ impl Session<'_> {
         let prepared = PreparedStatement {
             command,
             parameter_types,
+            extended_types,
             untyped_parameters,
             rounded_parameters,
             ambiguous_parameters,
@@ -323,9 +360,16 @@ impl Session<'_> {
         self.wait_for_request()?;
         let shape = if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
             let statement = self.executor.find_statement(name)?;
-            let oids = statement.parameter_types.iter().map(|wire_type| wire_type.oid).collect();
+            let types = statement.parameter_types.iter().zip(&statement.extended_types);
+            let oids = types
+                .map(|(plain, extended)| extended.map_or(plain.oid, ExtendedWireType::get_oid))
+                .collect();
             self.transport.send(&ParameterDescription::new(oids))?;
             &statement.create_shape(statement.columns.clone())
+        } else if let (false, Ok(cursor)) =
+            (self.portals.contains_key(name), self.find_cursor(name))
+        {
+            &cursor.shape.clone()
         } else {
             let portal =
                 self.portals.get_mut(name).ok_or_else(|| create_unknown_portal_error(name))?;
@@ -383,7 +427,7 @@ impl Session<'_> {
             self.portals.get_mut(&name).ok_or_else(|| create_unknown_portal_error(&name))?;
         let (statement, shape) = (Arc::clone(&portal.statement), portal.shape.clone());
         let Some(command) = &statement.command else {
-            return self.transport.send(&EmptyQueryResponse::new());
+            return self.answer_empty_query();
         };
         let row_limit = u64::try_from(execute.max_rows).ok().filter(|limit| *limit > 0);
         if !matches!(portal.state, PortalState::Bound(_)) || portal.reader.is_some() {
@@ -395,7 +439,10 @@ impl Session<'_> {
             }
             PortalState::Bound(parameters) => {
                 *is_lock_provisional = self.begin_pipeline(command)?;
-                if row_limit.is_none() || shape.columns.is_empty() {
+                if row_limit.is_none()
+                    || shape.columns.is_empty()
+                    || matches!(command, Command::Cursor(_))
+                {
                     let tag = self.run_command(command, &parameters, shape)?;
                     return self.finish_portal(&name, tag);
                 }
@@ -408,11 +455,7 @@ impl Session<'_> {
                 return Err(WireError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
             }
         };
-        if let Some(interrupt) = result.get_interrupt_handle() {
-            let timeout = self.executor.settings.get_statement_timeout();
-            self.registration.peer.begin_statement(interrupt, timeout)?;
-        }
-        let row_count = result.copy_rows(self.transport, row_limit)?;
+        let row_count = self.copy_rows(&mut result, row_limit)?;
         if Some(row_count) != row_limit {
             let tag = command.format_tag(result.finish(row_count)?);
             return self.finish_portal(&name, tag);
@@ -423,6 +466,19 @@ impl Session<'_> {
         self.transport.send(&PortalSuspended::new())
     }
 
+    /// Sends up to `row_limit` rows of `result`, and returns their number.
+    pub(super) fn copy_rows(
+        &mut self,
+        result: &mut SuspendedResult,
+        row_limit: Option<u64>,
+    ) -> Result<u64> {
+        if let Some(interrupt) = result.get_interrupt_handle() {
+            let timeout = self.executor.settings.get_statement_timeout();
+            self.registration.peer.begin_statement(interrupt, timeout)?;
+        }
+        result.copy_rows(self.transport, row_limit)
+    }
+
     fn finish_portal(&mut self, name: &str, tag: String) -> Result<()> {
         if let Some(portal) = self.portals.get_mut(name) {
             portal.state = PortalState::Finished;
@@ -431,7 +487,7 @@ impl Session<'_> {
     }
 
     /// Starts a command whose rows the client takes in parts, or a query that has its own `reader`.
-    fn start_limited_command(
+    pub(super) fn start_limited_command(
         &mut self,
         command: &Command,
         parameters: Vec<Value>,

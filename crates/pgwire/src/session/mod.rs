@@ -5,6 +5,7 @@
 //! it never fails to serialize. So does a pipeline that starts with a write and soon ends.
 
 mod commit_settings;
+mod cursors;
 mod extended;
 mod suspended;
 
@@ -17,16 +18,17 @@ use anabranch_client::{
     CommitMode, Connection, Repository, TransactionStatus, has_side_effects, is_connection_setting,
 };
 use anabranch_sql::{ResultSet, RowSink, Statement, StatementKind};
-use anabranch_table::Value;
+use anabranch_table::{SchemaVersion, Value};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{self, CommandComplete, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 
 use self::commit_settings::CommitDefaults;
+use self::cursors::Cursor;
 use self::extended::{Portal, PreparedStatement};
 use self::suspended::{SuspendedResult, create_spool};
 use crate::catalog::{Identity, register_catalog};
-use crate::command::{Command, parse_commands};
+use crate::command::{Command, CursorCommand, parse_commands};
 use crate::error::{Result, WireError, sqlstate};
 use crate::registry::Registration;
 use crate::results::{ResultShape, ResultWriter};
@@ -39,12 +41,17 @@ const LOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long after a write a client may take to send `Sync`, before other writers proceed.
 const PROVISIONAL_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
+const HEALTH_CHECK: &str = "SELECT 1";
+
 pub(crate) struct Session<'a> {
     transport: &'a mut Transport,
     registration: &'a Registration<'a>,
     identity: Identity,
     executor: Executor,
     portals: HashMap<String, Portal>,
+    cursors: HashMap<String, Cursor>,
+    /// The schema version of the connection when it was last told that the clone has another.
+    outdated_version: Option<SchemaVersion>,
     /// Whether the server, not the client, began the open transaction.
     is_transaction_implicit: bool,
     /// Set while that transaction holds the clone's lock only in case `Sync` follows by this time.
@@ -103,6 +110,8 @@ impl<'a> Session<'a> {
                 statements: HashMap::new(),
             },
             portals: HashMap::new(),
+            cursors: HashMap::new(),
+            outdated_version: None,
             is_transaction_implicit: false,
             lock_deadline: None,
             is_awaiting_sync: false,
@@ -168,6 +177,10 @@ impl<'a> Session<'a> {
     /// Sends the error of `result` and fails the transaction. Only a fatal error is returned.
     fn report_error(&mut self, result: Result<()>) -> Result<()> {
         match result {
+            // A pool that does not check its connections would otherwise keep this one forever.
+            Err(error) if error.is_outdated_connection && self.record_outdated_version() => {
+                Err(error.into_fatal())
+            }
             Err(error) if !error.is_fatal => {
                 self.executor.connection.fail_transaction();
                 self.is_awaiting_sync = true;
@@ -179,14 +192,43 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Returns whether the client has been told before that the connection's schema version is outdated.
+    fn record_outdated_version(&mut self) -> bool {
+        let version = Some(self.executor.connection.get_schema_version());
+        std::mem::replace(&mut self.outdated_version, version) == version
+    }
+
+    /// Pools check a connection with an empty query or with `SELECT 1`, and replace one that closes.
+    fn check_health(&mut self) -> Result<()> {
+        if self.executor.connection.get_transaction_status() == TransactionStatus::Failed {
+            return Ok(());
+        }
+        match self
+            .executor
+            .connection
+            .describe(&Statement::parse(HEALTH_CHECK)?, &[])
+            .map_err(WireError::from)
+        {
+            Err(error) if error.is_outdated_connection => Err(error.into_fatal()),
+            _ => Ok(()),
+        }
+    }
+
+    fn answer_empty_query(&mut self) -> Result<()> {
+        self.check_health()?;
+        self.transport.send(&EmptyQueryResponse::new())
+    }
+
     /// Ends the implicit transaction, and tells the client that it may send the next request.
     fn finish_request(&mut self) -> Result<()> {
         let result = self.end_implicit_transaction();
         self.report_error(result)?;
+        let is_successful = !self.is_awaiting_sync;
         (self.is_awaiting_sync, self.has_committed) = (false, false);
         let status = match self.executor.connection.get_transaction_status() {
             TransactionStatus::Idle => {
                 self.portals.clear();
+                self.close_transaction_cursors(is_successful);
                 response::TransactionStatus::Idle
             }
             TransactionStatus::Open => response::TransactionStatus::Transaction,
@@ -209,11 +251,13 @@ impl<'a> Session<'a> {
         command: &Command,
         is_exclusive: bool,
     ) -> Result<bool> {
-        let needs_transaction = matches!(command, Command::SetTransaction(_))
-            || matches!(
-                command.get_kind(),
-                Some(StatementKind::Query | StatementKind::Dml(_) | StatementKind::Ddl)
-            );
+        let needs_transaction = matches!(
+            command,
+            Command::SetTransaction(_) | Command::Cursor(CursorCommand::Declare { .. })
+        ) || matches!(
+            command.get_kind(),
+            Some(StatementKind::Query | StatementKind::Dml(_) | StatementKind::Ddl)
+        );
         // The remote commits each write by itself, so the statements of a request are independent.
         if !needs_transaction
             || self.executor.connection.get_commit_mode() == CommitMode::Remote
@@ -249,7 +293,10 @@ impl<'a> Session<'a> {
     fn run_simple_query(&mut self, text: &str) -> Result<()> {
         let commands = parse_commands(text)?;
         if commands.is_empty() {
-            return self.transport.send(&EmptyQueryResponse::new());
+            return self.answer_empty_query();
+        }
+        if text.trim().trim_end_matches(';').eq_ignore_ascii_case(HEALTH_CHECK) {
+            self.check_health()?;
         }
         // The lock must not outlive the message, which it would if the message had a BEGIN.
         let statements = || commands.iter().filter_map(Command::get_statement);
@@ -287,6 +334,9 @@ impl<'a> Session<'a> {
         parameters: &[Value],
         shape: ResultShape,
     ) -> Result<String> {
+        if let Command::Cursor(command) = command {
+            return self.run_cursor_command(command, parameters, &shape);
+        }
         if command.get_statement().is_some_and(has_side_effects) {
             let mut result = self.run_into_spool(command, parameters, shape)?;
             let row_count = result.copy_rows(self.transport, None)?;
@@ -303,11 +353,15 @@ impl<'a> Session<'a> {
         }
         self.begin_statement(command)?;
         let row_count = self.executor.execute(command, parameters, shape, self.transport);
+        if let (Command::CloseAll | Command::DiscardAll, Ok(_)) = (command, &row_count) {
+            self.cursors.clear();
+        }
         if let (Command::CloseAll, Ok(_)) = (command, &row_count) {
             self.portals.clear();
         }
-        if let Some(StatementKind::Commit | StatementKind::Rollback) = command.get_kind() {
+        if let Some(kind @ (StatementKind::Commit | StatementKind::Rollback)) = command.get_kind() {
             self.portals.clear();
+            self.close_transaction_cursors(*kind == StatementKind::Commit && row_count.is_ok());
             self.end_implicit_transaction()?;
         }
         let row_count = row_count?;
@@ -382,7 +436,14 @@ impl Executor {
         }
         match command {
             Command::Sql(statement) if !is_session_setting(statement) => {
-                let outcome = self.connection.execute(statement, parameters, &mut writer)?;
+                let outcome = self.connection.execute(statement, parameters, &mut writer).map_err(
+                    |error| {
+                        let error = WireError::from(error);
+                        // A wrong `SET schema_version` has the same error, but the client can correct it.
+                        let is_setting = matches!(statement.kind(), StatementKind::Set { .. });
+                        error.with_outdated_connection(!is_setting)
+                    },
+                )?;
                 return Ok(writer.finish()?.max(outcome.changed_row_count));
             }
             _ => self.require_no_failure()?,
@@ -401,7 +462,7 @@ impl Executor {
                 self.statements.remove(name);
             }
             Command::Deallocate(None) => self.statements.clear(),
-            Command::CloseAll | Command::UnlistenAll => {}
+            Command::CloseAll | Command::UnlistenAll | Command::Cursor(_) => {}
             Command::DiscardAll => {
                 self.statements.clear();
                 self.settings = self.startup_settings.clone();

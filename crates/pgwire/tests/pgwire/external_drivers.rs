@@ -10,16 +10,16 @@ use anabranch_pgwire::Certificate;
 
 use crate::support::{PASSWORD, TestServer};
 
-fn get_driver_path(name: &str) -> PathBuf {
+pub fn get_driver_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/drivers").join(name)
 }
 
-fn get_script_path(name: &str) -> PathBuf {
+pub fn get_script_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/pgwire/drivers").join(name)
 }
 
 /// Runs `command` against `server`, and returns its stdout.
-fn run_driver(server: &TestServer, command: &mut Command) -> String {
+pub fn run_driver(server: &TestServer, command: &mut Command) -> String {
     command.env("PGHOST", "127.0.0.1").env("PGPORT", server.address.port().to_string());
     command.envs([("PGUSER", "ada"), ("PGDATABASE", "tracker"), ("PGPASSWORD", PASSWORD)]);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();

@@ -1,8 +1,11 @@
 //! Tests of the endpoint through real drivers, and through a socket for what no driver sends.
 
 mod commit_modes;
+mod cursors;
 mod external_drivers;
+mod libraries;
 mod lifecycle;
+mod pools;
 mod portals;
 mod postgresql_comparison;
 mod postgresql_syntax;

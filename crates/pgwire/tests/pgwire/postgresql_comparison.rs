@@ -285,6 +285,11 @@ impl PostgresqlServer {
         server
     }
 
+    /// Returns the directory of its socket.
+    pub fn get_host(&self) -> &Path {
+        self.0.path()
+    }
+
     pub async fn connect(&self) -> Client {
         connect_with(Config::new().host_path(self.0.path()).user("postgres")).await.unwrap()
     }

@@ -74,6 +74,8 @@ const ANSWERS: &[(&str, &str)] = &[
     ("SELECT at::date::text FROM d WHERE id = 1", "2026-03-01"),
     ("SELECT r::text FROM d ORDER BY id", "3 1e+15 1e-05 NULL"),
     ("SELECT 0.5::float4", "0.5"),
+    (r#"m @> '{"n": 9}'"#, "2"),
+    ("m #>> '{n}' = '9' AND m ? 'n'", "2"),
     ("at = '2026-03-01 02:00+02'::timestamptz", "2"),
     (r"SELECT b || '\xff'::bytea || b FROM d WHERE id = 1", r"\x616263ff616263"),
 ];
@@ -82,11 +84,9 @@ const ANSWERS: &[(&str, &str)] = &[
 #[rustfmt::skip]
 const REFUSALS: &[(&str, &str)] = &[
     ("SELECT m - 'n' FROM d", "the operator - is not supported on JSON"),
-    (r#"m @> '{"n": 9}'"#, "unrecognized token"),
-    ("m #>> '{n}' = '9'", "unrecognized token"),
     ("SELECT id FROM d ORDER BY m", "the order of a JSON column"),
     ("m > '{}'", "the order of a JSON column"),
-    ("m ? 'n'", "a parameter is $N"),
+    ("m @? '$.n'", "unrecognized token"),
     ("SELECT jsonb_set(m, '{n}', '1') FROM d", "path"),
     ("SELECT id FROM (SELECT id, m ->> 'done' AS x FROM d) s WHERE x = 'true'", "this result of ->>"),
     ("t ~ 'b.c'", "matches a line break"),

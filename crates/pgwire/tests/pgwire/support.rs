@@ -64,6 +64,15 @@ impl TestServer {
         Self::serve_clone(repository, Arc::new(directory), options)
     }
 
+    /// Serves a clone without tables.
+    pub fn start_empty() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let repository = Repository::init(directory.path(), None, Options::default()).unwrap();
+        let options =
+            ServerOptions { password: PASSWORD, certificate: None, max_connection_count: 100 };
+        Self::serve_clone(repository, Arc::new(directory), options)
+    }
+
     /// Stops the server, and starts another with a new handle of the clone.
     pub fn restart(&mut self) {
         self.stop();

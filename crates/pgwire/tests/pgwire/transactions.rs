@@ -70,6 +70,7 @@ async fn connections_across_a_migration_get_complete_results_or_the_version_erro
     let portal = transaction.bind(QUERY, &[]).await.unwrap();
     assert_eq!(transaction.query_portal(&portal, 10).await.unwrap().len(), 10);
 
+    let late = server.connect().await;
     server.migrate();
 
     let rest = transaction.query_portal(&portal, 0).await.unwrap();
@@ -79,8 +80,8 @@ async fn connections_across_a_migration_get_complete_results_or_the_version_erro
     assert_eq!(query_text(&reader, QUERY).await, "VC001");
     assert_eq!(query_text(&writer, "COMMIT").await, "VC001");
     assert_eq!(get_sqlstate(idle.query(&prepared, &[]).await), "VC001");
+    assert_eq!(query_text(&late, "BEGIN; COMMIT; SELECT 1").await, "VC001");
     let steps = [
-        ("BEGIN; COMMIT; SELECT 1", "VC001"),
         ("SET schema_version = 3", "VC001"),
         ("SET schema_version = 2; SELECT count(*), min(length(id)) FROM events", "5000|36"),
     ];

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use anabranch_frontend::POSIX_MATCH_FUNCTION;
+use anabranch_frontend::{JSON_CONTAINS_FUNCTION, JSON_HAS_KEYS_FUNCTION, POSIX_MATCH_FUNCTION};
 use regex::bytes::RegexBuilder;
 use rusqlite::functions::{Context as Call, FunctionFlags};
 use rusqlite::types::{Assign, ToSql, ValueRef as RawValue};
@@ -56,6 +56,9 @@ pub(crate) fn charge_call(name: &str, call: &Call<'_>) -> Result<(), SqlError> {
     }
     let byte_count = (0..call.len()).map(|index| get_bytes(call, index).len()).sum::<usize>();
     charge_work(CALL_UNIT_COUNT + byte_count as u64)?;
+    if [JSON_CONTAINS_FUNCTION, JSON_HAS_KEYS_FUNCTION, "array_to_string"].contains(&name) {
+        return charge_work(get_bytes(call, 0).len() as u64 * get_bytes(call, 1).len() as u64 / 2);
+    }
     if !["regexp", POSIX_MATCH_FUNCTION].contains(&name) {
         return Ok(());
     }

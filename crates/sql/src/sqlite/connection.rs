@@ -19,6 +19,7 @@ use rusqlite::{CachedStatement, OpenFlags, ffi};
 
 use super::conversions::unpack_row;
 use super::functions::{FunctionRegistry, check_function};
+use super::postgresql::COMPUTED_TABLES;
 use super::row_table::{register_bound_rows, register_external_table};
 use super::types::{apply_type, convert_value};
 use super::{Context, Mode, Scope, SqliteValue};
@@ -26,7 +27,7 @@ use crate::limits::{MAX_COMPUTED_VALUE_BYTES, run_with_large_stack};
 use crate::metered;
 use crate::optimizer::replace_row_count;
 use crate::scan::register_stored_table;
-use crate::{ExternalFunction, ExternalTable, QueryInfo, ResultColumn, SqlError};
+use crate::{ExtendedType, ExternalFunction, ExternalTable, QueryInfo, ResultColumn, SqlError};
 
 /// The bounds of the query cache, which is emptied when it exceeds one.
 const MAX_CACHED_QUERY_COUNT: usize = 256;
@@ -132,6 +133,9 @@ impl Connection {
             .tables
             .iter()
             .try_for_each(|table| register_external_table(&sqlite, &context, table))?;
+        for table in COMPUTED_TABLES.iter() {
+            register_external_table(&sqlite, &context, table)?;
+        }
         for table in schema.tables.values() {
             register_stored_table(&sqlite, &context, table, mode, false)?;
         }
@@ -253,6 +257,7 @@ impl Connection {
         let columns = printed.columns.iter().map(|column| ResultColumn {
             name: column.name.clone(),
             column_type: column.value_type.get_column_type(),
+            extended_type: ExtendedType::from_value_type(column.value_type),
         });
         Ok(Query {
             info: QueryInfo { columns: columns.collect(), ..QueryInfo::default() },

@@ -29,15 +29,18 @@ pub(crate) const ROW_COUNT_FUNCTION: &str = "anabranch_row_count";
 /// and window functions are listed even if they depend on the order of their input.
 #[rustfmt::skip]
 pub const DETERMINISTIC_FUNCTIONS: &[&str] = &[
-    "->", "->>", "abs", "anabranch_cast", "anabranch_check_cast", "anabranch_fold_case",
-    "anabranch_format", "anabranch_json_field", "anabranch_json_key", "anabranch_json_merge",
-    "anabranch_json_nullif", "anabranch_json_text", "anabranch_posix_match",
+    "->", "->>", "abs", "anabranch_cast", "anabranch_check_cast", "anabranch_convert", "anabranch_fold_case",
+    "anabranch_format", "anabranch_interval_key", "anabranch_interval_part", "anabranch_json_contains",
+    "anabranch_json_field", "anabranch_json_has_keys", "anabranch_json_key", "anabranch_json_merge",
+    "anabranch_json_nullif", "anabranch_json_path", "anabranch_json_text", "anabranch_json_type",
+    "anabranch_posix_match", "anabranch_time_arithmetic", "anabranch_to_json",
     "avg", "char", "coalesce", "concat", "concat_ws", "count",
-    "cume_dist", "date", "datetime", "dense_rank", "first_value", "format", "glob", "group_concat",
+    "cume_dist", "date", "date_part", "date_trunc",
+    "datetime", "dense_rank", "first_value", "format", "glob", "greatest", "group_concat",
     "hex", "if", "ifnull", "iif", "instr", "json", "json_array", "json_array_length", "json_extract",
     "json_group_array", "json_group_object", "json_insert", "json_object", "json_patch", "json_quote",
     "json_remove", "json_replace", "json_set", "json_type", "json_valid", "julianday", "lag",
-    "last_value", "lead", "length", "like", "lower", "ltrim", "max", "min", "nth_value", "ntile",
+    "last_value", "lead", "least", "length", "like", "lower", "ltrim", "max", "min", "nth_value", "ntile",
     "nullif", "octet_length", "percent_rank", "printf", "quote", "rank", "regexp", "replace", "round",
     "row_number", "rtrim", "sign", "strftime", "string_agg", "substr", "substring", "sum", "time",
     "timediff", "total", "trim", "typeof", "unhex", "unicode", "unixepoch", "upper", "zeroblob",

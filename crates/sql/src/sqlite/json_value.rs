@@ -79,6 +79,66 @@ impl JsonValue {
         }
     }
 
+    /// Implements `jsonb_typeof`.
+    pub(super) fn get_type_name(&self) -> &'static str {
+        match self {
+            Self::Null => "null",
+            Self::String(_) => "string",
+            Self::Number(_) => "number",
+            Self::Boolean(_) => "boolean",
+            Self::Array(_) => "array",
+            Self::Object(_) => "object",
+        }
+    }
+
+    /// Takes one step of `#>`. A negative index counts from the end.
+    pub(super) fn into_child(self, key: String) -> Option<Self> {
+        match self {
+            Self::Object(mut members) => members.remove(&(key.len(), key)),
+            Self::Array(elements) => {
+                let index: i64 = key.trim_start().parse().ok()?;
+                let index = if index < 0 { index + elements.len() as i64 } else { index };
+                elements.into_iter().nth(index.try_into().ok()?)
+            }
+            _ => None,
+        }
+    }
+
+    /// Implements `?`.
+    pub(super) fn has_key(&self, key: String) -> bool {
+        match self {
+            Self::Object(members) => members.contains_key(&(key.len(), key)),
+            _ => self.contains_document(&Self::String(key)),
+        }
+    }
+
+    /// Implements `@>`. Only at the top level does an array contain a scalar.
+    pub(super) fn contains_document(&self, part: &Self) -> bool {
+        match (self, part) {
+            (_, Self::Array(_) | Self::Object(_)) => self.contains(part),
+            (Self::Array(elements), _) => elements.iter().any(|element| element.contains(part)),
+            _ => self.contains(part),
+        }
+    }
+
+    fn contains(&self, part: &Self) -> bool {
+        match (self, part) {
+            (Self::Object(members), Self::Object(parts)) => {
+                parts.iter().all(|(key, part)| members.get(key).is_some_and(|it| it.contains(part)))
+            }
+            (Self::Array(elements), Self::Array(parts)) => {
+                parts.iter().all(|part| elements.iter().any(|element| element.contains(part)))
+            }
+            (Self::Array(_) | Self::Object(_), _) | (_, Self::Array(_) | Self::Object(_)) => false,
+            _ => {
+                let (mut left, mut right) = (Vec::new(), Vec::new());
+                self.append_sort_key(&mut left);
+                part.append_sort_key(&mut right);
+                left == right
+            }
+        }
+    }
+
     fn append_sort_key(&self, key: &mut Vec<u8>) {
         match self {
             Self::Null => key.push(1),

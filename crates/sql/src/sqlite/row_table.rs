@@ -207,9 +207,6 @@ unsafe impl VTabCursor for RowCursor<'_> {
     fn next(&mut self) -> rusqlite::Result<()> {
         let row = self.rows.as_mut().and_then(Iterator::next).transpose();
         self.row = row.map_err(|error| self.definition.context.store_error(error))?;
-        if let Some(row) = &mut self.row {
-            row.extend_from_slice(&self.arguments);
-        }
         self.row_number += 1;
         Ok(())
     }
@@ -220,8 +217,8 @@ unsafe impl VTabCursor for RowCursor<'_> {
 
     fn column(&self, result: &mut vtab::Context, index: c_int) -> rusqlite::Result<()> {
         let mut set_result = |row: &Row, start: usize| {
-            let value = row
-                .get(start + index as usize)
+            let value = (row.iter().chain(&self.arguments))
+                .nth(start + index as usize)
                 .ok_or(rusqlite::Error::InvalidColumnIndex(index as usize))?;
             result.set_result(SqliteValue(value.as_value_ref()))
         };

@@ -60,7 +60,7 @@ fn postgresql_syntax_that_sqlite_would_misread_is_refused() {
         "SELECT E'a\\n' FROM t",
         "SELECT tags[1] FROM t",
         "SELECT $a$x$a$",
-        "SELECT '1 day'::interval",
+        "SELECT '1.5'::interval day",
         "SELECT 'abc'::varchar(2)",
         "SELECT '{1}'::int[]",
     ] {
@@ -103,6 +103,7 @@ fn statement_is_planned_again_after_a_migration() {
 fn registered_tables_and_functions_are_callable() {
     let mut database = Database::new("");
     database.engine.register_table(ExternalTable {
+        extended_columns: Vec::new(),
         name: "information_schema.repeat".into(),
         columns: vec![("is_last".into(), ColumnType::Boolean)],
         parameters: vec!["count".into()],

@@ -228,3 +228,21 @@ fn document_beyond_the_limits_of_jsonb_is_never_compared_by_its_text() {
         }
     }
 }
+
+#[test]
+fn intervals_work_in_migrations_and_views_but_are_no_results() {
+    let mut database = create_documents();
+    database
+        .migrate(
+            "UPDATE d SET at = at + interval '1 month' WHERE m @> '{\"done\": true}';
+         CREATE VIEW ages AS SELECT id, at - '2026-03-01' AS age FROM d",
+        )
+        .unwrap();
+    assert_eq!(
+        database.query("SELECT age::text FROM ages ORDER BY age"),
+        "1 day; 31 days 20:00:00"
+    );
+    assert!(database.get_error("SELECT * FROM ages").to_string().contains("extract(epoch"));
+    let error = database.migrate("DELETE FROM d WHERE id = ANY('{1}')").unwrap_err().to_string();
+    assert!(error.contains("= ANY, unnest() or LATERAL"), "{error}");
+}

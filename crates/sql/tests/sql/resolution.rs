@@ -158,7 +158,8 @@ fn converted_operands_still_use_an_index() {
 fn operations_without_a_meaning_for_their_types_are_refused() {
     let mut database = create_database();
     for (condition, expected) in [
-        ("(now()) - at > 60", "arithmetic on a TIMESTAMP"),
+        ("(now()) - at > 60", "another type beside an interval"),
+        ("(now()) - 60 > at", "arithmetic on a TIMESTAMP"),
         ("1 + (SELECT pinned FROM renamed)", "arithmetic on a TIMESTAMP"),
         ("(SELECT avg(at) FROM issues)", "arithmetic on a TIMESTAMP"),
         ("at < unixepoch('now')", "cannot compare a TIMESTAMP with a number"),

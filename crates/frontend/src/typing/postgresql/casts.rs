@@ -85,7 +85,7 @@ fn format_text(value: &mut Expression) {
 }
 
 /// Returns the name of the type if `value` is a call of [`CAST_FUNCTION`].
-fn get_cast_target(value: &Expression) -> Option<&str> {
+pub(super) fn get_cast_target(value: &Expression) -> Option<&str> {
     let is_cast = matches!(&value.kind, ExpressionKind::Call(call) if call.name == CAST_FUNCTION);
     value.operands.get(1).filter(|_| is_cast)?.get_text()
 }

@@ -105,7 +105,7 @@ fn format_jsonb(value: &mut Expression) {
 }
 
 /// Turns `value`, a result of `->`, into that of PostgreSQL's `->>`.
-fn unquote_json(value: &mut Expression) {
+pub(super) fn unquote_json(value: &mut Expression) {
     format_jsonb(value);
     apply_function(value, JSON_TEXT_FUNCTION, [], ValueType::TEXT | ValueType::EXTRACTED);
 }
@@ -242,6 +242,13 @@ fn is_compared_as_json(
     value_type: ValueType,
     is_ordering: bool,
 ) -> Result<bool> {
+    // Equal arrays have equal texts, but equal intervals do not.
+    if value_type.intersects(if is_ordering { ValueType::EXTENDED } else { ValueType::INTERVAL }) {
+        return Err(super::extended::create_extended_error(
+            "DISTINCT or a compound query on",
+            value_type,
+        ));
+    }
     let is_json = value_type.is_only(ValueType::JSON);
     if is_json && is_ordering && !value_type.intersects(ValueType::MARKERS) {
         return check_text_order(inference).map(|()| false);
@@ -249,12 +256,17 @@ fn is_compared_as_json(
     Ok(is_json && inference.role.is_translated())
 }
 
-/// Makes `key`, by which rows are sorted or grouped, compare as `jsonb` if it is JSON.
+/// Makes `key`, by which rows are sorted or grouped, compare as `jsonb` if it is JSON, or as an interval.
 pub(crate) fn convert_json_key(
     inference: &Inference,
     key: &mut Expression,
     is_ordering: bool,
 ) -> Result<()> {
+    if key.value_type == ValueType::INTERVAL {
+        super::times::apply_interval_key(key);
+    } else if is_ordering {
+        super::refuse_extended("sorting by", [&*key])?;
+    }
     if !matches!(key.kind, ExpressionKind::Collate(_))
         && is_compared_as_json(inference, key.value_type, is_ordering)?
     {

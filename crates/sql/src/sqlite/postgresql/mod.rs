@@ -1,21 +1,29 @@
-//! The functions to which PostgreSQL's syntax is translated. Migrations call them, so their results must never change.
+//! The functions to which PostgreSQL's syntax is translated. Migrations call some, whose results must never change.
 
+mod arrays;
+mod json;
+mod times;
+
+use std::cmp::Ordering;
 use std::collections::HashMap;
 
 use anabranch_frontend::{
-    CHECK_CAST_FUNCTION, DATE_CAST, FOLD_CASE_FUNCTION, FORMAT_FUNCTION, JSON_COLLATION,
-    JSON_FIELD_FUNCTION, JSON_KEY_FUNCTION, JSON_MERGE_FUNCTION, JSON_NULLIF_FUNCTION,
-    JSON_TEXT_FUNCTION, JSONB_CAST, LOCAL_TIME_CAST, POSIX_MATCH_FUNCTION, find_cast_difference,
+    CHECK_CAST_FUNCTION, DATE_CAST, FOLD_CASE_FUNCTION, FORMAT_ELEMENT_FUNCTION, FORMAT_FUNCTION,
+    JSON_COLLATION, JSON_FIELD_FUNCTION, JSON_KEY_FUNCTION, JSON_MERGE_FUNCTION,
+    JSON_NULLIF_FUNCTION, JSON_TEXT_FUNCTION, JSONB_CAST, LOCAL_TIME_CAST, POSIX_MATCH_FUNCTION,
+    TO_JSON_FUNCTION, find_cast_difference,
 };
 use anabranch_table::{ColumnType, Value};
 use regex::bytes::{Regex, RegexBuilder};
 use rusqlite::functions::Context as Call;
 use serde_json::value::RawValue;
 
+pub(super) use self::arrays::COMPUTED_TABLES;
 use super::functions::FunctionRegistry;
 use super::json_value::{JsonValue, MALFORMED_TAG, compute_sort_key};
 use super::types::convert_value;
 use crate::SqlError;
+use crate::extended::{format_real, format_time};
 
 type Body = fn(&Call<'_>, Value) -> Result<Value, SqlError>;
 
@@ -34,13 +42,26 @@ const FUNCTIONS: [(&str, i32, Body); 9] = [
 
 impl FunctionRegistry<'_> {
     pub(super) fn register_postgresql_functions(&self) -> rusqlite::Result<()> {
-        for (name, argument_count, body) in FUNCTIONS {
+        let tables: [&[_]; 4] =
+            [&FUNCTIONS, &arrays::FUNCTIONS, &json::FUNCTIONS, &times::FUNCTIONS];
+        for &(name, argument_count, body) in tables.into_iter().flatten() {
             self.register(name, argument_count, true, move |call, _| {
                 match get_argument(call, 0)? {
                     Value::Null => Ok(Value::Null),
                     first => body(call, first),
                 }
             })?;
+        }
+        self.register(FORMAT_ELEMENT_FUNCTION, 2, true, |call, _| {
+            arrays::format_typed_element(call)
+        })?;
+        for argument_count in [2, 3] {
+            self.register(TO_JSON_FUNCTION, argument_count, true, |call, _| {
+                json::convert_to_json(call)
+            })?;
+        }
+        for (name, order) in [("greatest", Ordering::Greater), ("least", Ordering::Less)] {
+            self.register(name, -1, true, move |call, _| select_extremum(call, order))?;
         }
         self.connection.create_collation(JSON_COLLATION, |left, right| {
             compute_sort_key(left).cmp(&compute_sort_key(right))
@@ -50,6 +71,34 @@ impl FunctionRegistry<'_> {
 
 fn get_argument(call: &Call<'_>, index: usize) -> Result<Value, SqlError> {
     convert_value(call.get_raw(index), None)
+}
+
+/// Returns the argument that has `order` to all others. Unlike `max` and `min`, it ignores NULL.
+fn select_extremum(call: &Call<'_>, order: Ordering) -> Result<Value, SqlError> {
+    let mut extremum = Value::Null;
+    for index in 0..call.len() {
+        let value = get_argument(call, index)?;
+        let comparison = match (&value, &extremum) {
+            (Value::Null, _) => continue,
+            (_, Value::Null) => Some(order),
+            (Value::Integer(left), Value::Integer(right)) => left.partial_cmp(right),
+            (Value::Integer(left), Value::Real(right)) => (*left as f64).partial_cmp(right),
+            (Value::Real(left), Value::Integer(right)) => left.partial_cmp(&(*right as f64)),
+            (Value::Real(left), Value::Real(right)) => left.partial_cmp(right),
+            (Value::Text(left), Value::Text(right)) => left.partial_cmp(right),
+            (Value::Blob(left), Value::Blob(right)) => left.partial_cmp(right),
+            _ => {
+                let [left, right] = [&value, &extremum].map(Value::to_sql_literal);
+                return Err(SqlError::Evaluation(format!(
+                    "cannot compare {left:.40} with {right:.40}; cast them to one type"
+                )));
+            }
+        };
+        if comparison == Some(order) {
+            extremum = value;
+        }
+    }
+    Ok(extremum)
 }
 
 fn check_cast(call: &Call<'_>, value: Value) -> Result<Value, SqlError> {
@@ -62,22 +111,11 @@ fn format_value(call: &Call<'_>, value: Value) -> Result<Value, SqlError> {
         (_, JSONB_CAST) => parse_json(&value)?.to_string(),
         (Value::Text(time), DATE_CAST) => time.split('T').next().unwrap_or_default().to_owned(),
         (Value::Text(time), source @ ("TIMESTAMP" | LOCAL_TIME_CAST)) => {
-            let time = time.trim_end_matches('Z').trim_end_matches('0').trim_end_matches('.');
-            time.replace('T', " ") + if source == LOCAL_TIME_CAST { "" } else { "+00" }
+            format_time(time) + if source == LOCAL_TIME_CAST { "" } else { "+00" }
         }
         (Value::Real(real), _) => format_real(*real),
         _ => return Ok(value),
     }))
-}
-
-/// Returns the shortest text that denotes `real`, with an exponent where a `float8` has one.
-fn format_real(real: f64) -> String {
-    let scientific = format!("{real:e}");
-    match scientific.split_once('e').and_then(|it| Some((it.0, it.1.parse::<i32>().ok()?))) {
-        None => scientific.replace("inf", "Infinity"),
-        Some((_, -4..15)) => real.to_string(),
-        Some((mantissa, exponent)) => format!("{mantissa}e{exponent:+03}"),
-    }
 }
 
 /// Each character stays one character, so that `_` in a pattern matches it.

@@ -63,6 +63,7 @@ pub(crate) fn commit_workspace(
     message: &str,
 ) -> Result<Option<CommitId>> {
     check_message_length(message)?;
+    let _permit = workspace.stores.permit_rebuilds();
     workspace.commit(factory.describe_commit(workspace.get_head(), CommitKind::Regular, message))
 }
 

@@ -126,12 +126,13 @@ impl Repository {
     ///
     /// After a write of this clone, the root hash takes time that follows the number of buffered edits.
     pub fn get_status(&self) -> Result<Status> {
-        self.storage.check_fetches(|| status::get_status(&*self.storage.load_workspace()?))
+        self.storage.check_read_fetches(|| status::get_status(&*self.storage.load_workspace()?))
     }
 
     /// Like [`Repository::get_status`], without the root hash and its cost.
     pub fn get_status_without_root(&self) -> Result<Status<()>> {
-        self.storage.check_fetches(|| status::build_status(&*self.storage.load_workspace()?, ()))
+        self.storage
+            .check_read_fetches(|| status::build_status(&*self.storage.load_workspace()?, ()))
     }
 
     /// Returns a connection to the working set.
@@ -156,7 +157,7 @@ impl Repository {
         &self,
         edit: impl FnOnce(&BulkContext, &mut Transaction) -> Result<T>,
     ) -> Result<T> {
-        self.storage.check_fetches(|| sql::edit_rows(&self.storage, edit))
+        self.storage.check_read_fetches(|| sql::edit_rows(&self.storage, edit))
     }
 
     /// Commits all uncommitted changes. Returns `None`, and makes no commit, if there are none.
@@ -185,7 +186,7 @@ impl Repository {
         output: impl Write,
         format: Format,
     ) -> Result<u64> {
-        self.storage.check_fetches(|| {
+        self.storage.check_read_fetches(|| {
             let (nodes, snapshot) = self.read_snapshot(revision)?;
             if let Some(table) = snapshot.schema.find_table(table).filter(|_| revision.is_some()) {
                 anabranch_sql::require_synced_table(table)?;
@@ -412,7 +413,9 @@ impl Repository {
         remote: Option<&str>,
         policy: ConflictPolicy,
     ) -> Result<(MigrateReport, SyncReport)> {
-        sync::migrate_and_sync(&self.storage, &self.connections, remote, policy)
+        self.storage.check_fetches(|| {
+            sync::migrate_and_sync(&self.storage, &self.connections, remote, policy)
+        })
     }
 
     /// Like [`Repository::sync`], after the script that returned `report`. It fails with `cancelled` if
@@ -452,7 +455,9 @@ impl Repository {
         policy: ConflictPolicy,
         timeout: Duration,
     ) -> Result<SyncReport> {
-        feed::pull_after_waiting(&self.storage, &self.connections, remote, policy, timeout)
+        self.storage.check_fetches(|| {
+            feed::pull_after_waiting(&self.storage, &self.connections, remote, policy, timeout)
+        })
     }
 
     /// Waits up to `timeout` until the remote has a commit or a migration that the clone has not

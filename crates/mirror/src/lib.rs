@@ -34,7 +34,9 @@ pub use catalog::{
 pub use daemon::FetchDaemon;
 pub use download::{Downloader, MAX_GAP_COMMIT_COUNT};
 pub use error::{MirrorError, Result};
-pub use lazy::{Connector, FailureLog, FetchingStore, LazySource, Operation, ReplyFilter};
+pub use lazy::{
+    Connector, FailureLog, FetchingStore, LazySource, Operation, RebuildPermit, ReplyFilter,
+};
 pub use mirrors::{Mirrors, PreparedPull};
 pub use progress::{Progress, ProgressCallback};
 pub use range::{MissingHistory, VersionRange};

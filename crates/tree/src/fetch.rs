@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_store::{ChunkHash, StoreError};
+use anabranch_store::StoreError;
 use bytes::Bytes;
 
 use crate::cursor::Direction;
@@ -32,9 +32,6 @@ pub trait PathFetcher: Send + Sync {
     /// Makes the subtree chunk of the first query readable from the chunk store, together with any
     /// number of the other chunks of `queries`.
     fn fetch_paths(&self, queries: &[PathQuery]) -> Result<(), StoreError>;
-
-    /// Is called for each lookup of `key` in the tree with the root `tree`, even if no node is absent.
-    fn record_lookup(&self, tree: ChunkHash, key: &[u8]);
 }
 
 /// What a scan wants after its next entry.
@@ -164,12 +161,7 @@ impl Tree {
         target: PathTarget,
         read_ahead: Option<&ReadAhead>,
     ) -> Result<()> {
-        let (Some(fetcher), Some(root)) = (nodes.get_fetcher(), self.root_hash()) else {
-            return Ok(());
-        };
-        if let PathTarget::Key(key) = &target {
-            fetcher.record_lookup(root, key);
-        }
+        let Some(fetcher) = nodes.get_fetcher() else { return Ok(()) };
         let Some(query) = self.find_absent_path(nodes, target)? else { return Ok(()) };
         Ok(fetcher.fetch_paths(&[match read_ahead {
             Some(read_ahead) => read_ahead.extend_query(query, read_ahead.get_byte_count()),
@@ -209,6 +201,7 @@ impl Tree {
 
 impl LayeredTree {
     /// Returns whether a lookup of `key` has to fetch a node.
+    #[inline]
     pub fn needs_fetch(&self, nodes: &NodeStore, key: &[u8]) -> Result<bool> {
         if nodes.get_fetcher().is_none() || self.has_edit(nodes, key)? {
             return Ok(false);

@@ -29,7 +29,7 @@ pub(super) fn verify_lazy_clone(stores: &Stores, state: CloneState) -> Result<Ve
         return Err(Error::refuse(ErrorCode::Corrupt, message));
     }
     let own = Workspace::load(own_stores, state.clone())?;
-    own.read_delivery_inputs(None)?;
+    own.read_retained_inputs()?;
     own.read_claim()?;
     own.read_stopped_merge()?;
     let nodes = own.stores.get_nodes();

@@ -294,7 +294,7 @@ impl Connection {
         let result = self
             .storage
             .clone()
-            .check_fetches(|| operation(self).inspect(|_| has_succeeded = true));
+            .check_read_fetches(|| operation(self).inspect(|_| has_succeeded = true));
         if has_succeeded && result.is_err() {
             self.fail_transaction();
         }
@@ -488,6 +488,7 @@ impl Connection {
         sink: &mut dyn RowSink,
     ) -> Result<Outcome> {
         if let Some(call) = Call::find(statement) {
+            let _permit = self.storage.get_stores().permit_rebuilds();
             return self.run_call(&call, parameters, sink).map(|()| Outcome::default());
         }
         if is_write(statement) {

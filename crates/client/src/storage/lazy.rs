@@ -1,7 +1,7 @@
 //! What distinguishes the storage of a lazy clone: its source of chunks, and the rule for failed fetches.
 //!
 //! An operation during which a fetch has failed neither writes the state nor returns a result, whatever its
-//! code did with the error. [`super::CloneLock`] enforces the former, and [`CloneStorage::check_fetches`] the latter.
+//! code did with the error. [`super::CloneLock`] enforces the former, and [`CloneStorage::check_read_fetches`] the latter.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -28,8 +28,14 @@ pub(super) fn create_source(options: &Options, directory: &Path) -> Arc<LazySour
 }
 
 impl CloneStorage {
-    /// Runs `operation`, and replaces its result by the error of any fetch that has failed in it.
+    /// Like [`Self::check_read_fetches`], and the remote rebuilds an expired root that `operation` reads.
     pub fn check_fetches<T>(&self, operation: impl FnOnce() -> Result<T>) -> Result<T> {
+        let _permit = self.get_cache().get_lazy_source().map(|source| source.permit_rebuilds());
+        self.check_read_fetches(operation)
+    }
+
+    /// Runs `operation`, and replaces its result by the error of any fetch that has failed in it.
+    pub fn check_read_fetches<T>(&self, operation: impl FnOnce() -> Result<T>) -> Result<T> {
         let Some(source) = self.get_cache().get_lazy_source() else { return operation() };
         // The operation reports a state that cannot be read.
         if self.read_state().is_ok_and(|state| !state.mode.is_lazy) {

@@ -7,19 +7,25 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anabranch_history::{BULK_ROW_COUNT, Changeset, Commit, CommitContent, History, TableWrites};
+use anabranch_history::{
+    BULK_ROW_COUNT, Branch, Changeset, Commit, CommitContent, History, TableWrites,
+};
 use anabranch_sql::ReadLog;
 use anabranch_store::{Chunk, ChunkHash, ChunkStore, StoreError};
-use anabranch_table::Snapshot;
 use anabranch_tree::NodeStore;
 use parking_lot::Mutex;
 
-use super::Workspace;
+use super::{WorkingSet, Workspace};
 use crate::Result;
 use crate::pending::list_pending_commits;
 
 /// The node cache of the reads, which must not hide a chunk that an earlier operation has read.
 const NODE_CACHE_SIZE: usize = 32 << 20;
+
+/// Up to this many changed rows of a table, each transaction makes all reads of a commit. Beyond that it makes
+/// those of its own rows, so that its cost stays constant. A commit can then need a few further chunks, for which
+/// the remote rebuilds the root.
+const MAX_REREAD_ROW_COUNT: usize = 128;
 
 /// Records the chunks that are read through it.
 struct RecordingStore {
@@ -85,7 +91,8 @@ impl Workspace {
 
         let mut chunks = Vec::new();
         for (hash, chunk) in std::mem::take(&mut *store.chunks.lock()) {
-            if !self.stores.chunks.contains_chunk(&hash)? {
+            // A copy in the state file would not last, because a stored root does not lead to it.
+            if !self.stores.shared.contains_chunk(&hash)? {
                 chunks.push(chunk);
             }
         }
@@ -95,57 +102,79 @@ impl Workspace {
         Ok(())
     }
 
+    /// Reads the schemas and the end of the log, as a push and a pull do.
+    fn read_log_inputs(&self) -> Result<()> {
+        let (nodes, state) = (self.stores.get_nodes(), &self.state.branch);
+        self.get_snapshot()?;
+        crate::remote::list_work_versions(self)?;
+        list_pending_commits(nodes, self.get_head(), state, state.published.index).map(drop)
+    }
+
+    /// Records the uncommitted changes as a commit does, unless a table has more than `max_row_count`.
+    /// Returns whether it did.
+    fn read_commit_inputs(&self, max_row_count: usize) -> Result<bool> {
+        let WorkingSet { tables, reads, .. } = self.get_working_set();
+        if tables.is_empty() {
+            return Ok(true);
+        }
+        self.read_change_inputs(self.get_clean_branch(), reads, max_row_count)
+    }
+
+    /// Records the change from `saved`, which has the same commits, as if that were committed.
+    fn read_transaction_inputs(&self, saved: &Workspace) -> Result<bool> {
+        let tables = saved.get_working_set().tables.keys();
+        let tables = tables.map(|&table| (table, TableWrites::Rows(Vec::new()))).collect();
+        let changesets = vec![Changeset { version: self.get_version(), tables }];
+        let commit = Commit::new(CommitContent { changesets, ..CommitContent::default() });
+        let start = self.get_history().append_commit(
+            self.get_clean_branch(),
+            commit,
+            &saved.get_snapshot()?,
+        )?;
+        self.read_change_inputs(&start, &ReadLog::default(), BULK_ROW_COUNT)
+    }
+
+    fn read_change_inputs(
+        &self,
+        start: &Branch,
+        reads: &ReadLog,
+        max_row_count: usize,
+    ) -> Result<bool> {
+        let history = self.get_history();
+        let (before, after) = (history.get_head(start)?, self.get_snapshot()?);
+        for table in after.schema.tables.values().filter(|table| !table.is_local) {
+            let [before, after] = [&before, &after].map(|rows| rows.get_rows_tree(table.id));
+            if before.diff(history.get_nodes(), &after).nth(max_row_count).transpose()?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(history.record_changeset(start, &after, reads).map(|_| true)?)
+    }
+
     /// Reads what delivering this state's work needs, unless that of `saved` needs it too.
-    pub(crate) fn read_delivery_inputs(&self, saved: Option<&Workspace>) -> Result<()> {
-        let (history, state) = (self.get_history(), &self.state.branch);
-        let rows = self.get_snapshot()?;
+    fn read_delivery_inputs(&self, saved: Option<&Workspace>) -> Result<()> {
+        let (state, clean) = (&self.state.branch, self.get_clean_branch());
         if saved.is_none_or(|it| {
             it.state.branch.pins != state.pins || it.get_version() != self.get_version()
         }) {
-            crate::remote::list_work_versions(self)?;
-            list_pending_commits(
-                history.get_nodes(),
-                self.get_head(),
-                state,
-                state.published.index,
-            )?;
+            self.read_log_inputs()?;
         }
-        if self.get_working_set().tables.is_empty() {
-            return Ok(());
-        }
-        let clean = self.get_clean_branch();
-        let has_same_start = |it: &&Workspace| {
+        let saved = saved.filter(|it| {
             it.state.branch.head == state.head && it.get_clean_branch().get_tip() == clean.get_tip()
-        };
-        let (start, reads) = match saved.filter(has_same_start) {
-            // Only the rows that differ from the saved ones are read, so many small transactions stay cheap.
-            Some(saved) if !saved.get_working_set().tables.is_empty() => {
-                let tables = saved.get_working_set().tables.keys();
-                let tables = tables.map(|&table| (table, TableWrites::Rows(Vec::new()))).collect();
-                let changesets = vec![Changeset { version: self.get_version(), tables }];
-                let commit = Commit::new(CommitContent { changesets, ..CommitContent::default() });
-                (
-                    &history.append_commit(clean, commit, &saved.get_snapshot()?)?,
-                    &ReadLog::default(),
-                )
+        });
+        match saved {
+            Some(saved) if !self.read_commit_inputs(MAX_REREAD_ROW_COUNT)? => {
+                self.read_transaction_inputs(saved).map(drop)
             }
-            _ => (clean, &self.get_working_set().reads),
-        };
-        if !is_bulk_change(history.get_nodes(), &history.get_head(start)?, &rows)? {
-            history.record_changeset(start, &rows, reads)?;
+            Some(_) => Ok(()),
+            // A larger change becomes a bulk write. That names whole trees, which only the remote can keep.
+            None => self.read_commit_inputs(BULK_ROW_COUNT).map(drop),
         }
-        Ok(())
     }
-}
 
-/// Returns whether a commit of the change names whole trees, which only the remote can keep.
-fn is_bulk_change(nodes: &NodeStore, before: &Snapshot, after: &Snapshot) -> Result<bool> {
-    for table in after.schema.tables.values().filter(|table| !table.is_local) {
-        let mut differences =
-            before.get_rows_tree(table.id).diff(nodes, &after.get_rows_tree(table.id));
-        if differences.nth(BULK_ROW_COUNT).transpose()?.is_some() {
-            return Ok(true);
-        }
+    /// Reads the chunks that are certain to be retained.
+    pub(crate) fn read_retained_inputs(&self) -> Result<()> {
+        self.read_log_inputs()?;
+        self.read_commit_inputs(MAX_REREAD_ROW_COUNT).map(drop)
     }
-    Ok(false)
 }

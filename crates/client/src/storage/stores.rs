@@ -8,7 +8,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anabranch_history::History;
-use anabranch_mirror::{FetchingStore, LazySource, MirrorStore, get_scratch_directory};
+use anabranch_mirror::{
+    FetchingStore, LazySource, MirrorStore, RebuildPermit, get_scratch_directory,
+};
 use anabranch_store::{
     Chunk, ChunkHash, ChunkStore, DiskStore, FileSystem, InlineBuffers, InlineStore, LayeredStore,
     StoreError, WriteGuard,
@@ -78,6 +80,11 @@ impl Stores {
             MirrorStore { history, ..self.mirror_store.clone() },
             self.chunks.get_siblings(),
         )
+    }
+
+    /// Makes the remote rebuild an expired root that a lazy clone reads, until the result is dropped.
+    pub fn permit_rebuilds(&self) -> Option<RebuildPermit> {
+        self.get_lazy_source().map(|source| source.permit_rebuilds())
     }
 
     /// Returns the source of the chunks that a lazy clone lacks.

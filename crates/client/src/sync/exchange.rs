@@ -95,6 +95,7 @@ impl<'a> Exchange<'a> {
         lock_policy: LockPolicy,
         operation: impl FnOnce(&mut Exchange) -> Result<()>,
     ) -> Result<SyncReport> {
+        let _permit = update.stores.permit_rebuilds();
         let mut exchange = Exchange::new(&mut update, connections, remote, lock_policy)?;
         let meter = Meter::start(&exchange.remote);
         let result = operation(&mut exchange);

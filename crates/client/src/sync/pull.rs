@@ -78,7 +78,7 @@ fn fetch_and_merge(
         range.oldest = refusals.iter().map(|it| it.version).fold(range.oldest, Ord::min);
         fetched.take_if(|fetched| fetched.range != range);
         let Some(current) = &mut fetched else {
-            let target = PullTarget { range, head: Some(head.clone()) };
+            let target = PullTarget::new(exchange.update, range, !pending.is_empty())?;
             let entry = exchange.update.state.branch.get_last_upstream_entry();
             let fetch = |remote: &mut _, stores: &_| fetch_mirror(remote, stores, &target, entry);
             (fetched, missing) = (Some(exchange.call_remote(fetch)?), MissingHistory::default());

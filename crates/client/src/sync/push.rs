@@ -103,7 +103,7 @@ pub(super) fn push_commits(
         }
     }
     let (head, range) = (exchange.update.get_head(), exchange.update.get_pull_range([]));
-    let target = should_pull.then(|| PullTarget { range, head: Some(head.clone()) });
+    let target = should_pull.then(|| PullTarget::new(exchange.update, range, false)).transpose()?;
     let (tip, plan) = (head.get_tip(), PushPlan { target: target.as_ref(), ..PushPlan::default() });
     let ReceivedReply { reply, fetched } = push_batches(exchange, &pending, plan, &mut false)?;
 

@@ -3,12 +3,15 @@
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, EntryReference, VersionInfo};
 use anabranch_mirror::{Mirror, VersionRange};
-use anabranch_protocol::{PushStatus, SyncReply, SyncRequest};
+use anabranch_protocol::{PushStatus, RootRequest, SyncReply, SyncRequest, WarmPath};
 use anabranch_store::WriteGuard;
 
 use crate::Result;
-use crate::remote::{RemoteBranch, require_common_chain};
-use crate::storage::Stores;
+use crate::remote::{RemoteBranch, create_version_error, require_common_chain};
+use crate::storage::{Stores, Workspace};
+
+/// The most edited keys whose paths a lazy clone asks for together with a root.
+const MAX_WARM_PATH_COUNT: usize = 256;
 
 /// The mirror that a request brings up to date.
 #[derive(Clone)]
@@ -16,9 +19,35 @@ pub(super) struct PullTarget {
     pub range: VersionRange,
     /// The clone's branch. If the remote has other migrations, the store does not build them.
     pub head: Option<Branch>,
+    /// The paths of a lazy clone that merging its work with the new root reads.
+    pub warm_paths: Vec<WarmPath>,
 }
 
 impl PullTarget {
+    /// Returns the target for `range` of `workspace`. `has_pending_commits` says whether the pull will merge commits.
+    pub fn new(
+        workspace: &Workspace,
+        range: VersionRange,
+        has_pending_commits: bool,
+    ) -> Result<Self> {
+        let mut warm_paths = Vec::new();
+        if workspace.state.mode.is_lazy
+            && (has_pending_commits || workspace.get_working_set().is_dirty())
+        {
+            let (nodes, rows) = (workspace.stores.get_nodes(), workspace.get_snapshot()?);
+            let tables = rows.schema.tables.values().filter(|table| !table.is_local);
+            let tables = Vec::from_iter(tables.filter_map(|table| rows.tables.get(&table.id)));
+            let indexes = tables.iter().flat_map(|trees| trees.indexes.values());
+            for edited in tables.iter().map(|trees| &trees.rows).chain(indexes) {
+                let Some(tree) = edited.get_canonical_layer().root_hash() else { continue };
+                let keys =
+                    edited.list_edited_keys(nodes, MAX_WARM_PATH_COUNT - warm_paths.len())?;
+                warm_paths.extend(keys.into_iter().map(|key| WarmPath { tree, key }));
+            }
+        }
+        Ok(Self { range, head: Some(workspace.get_head().clone()), warm_paths })
+    }
+
     fn require_common_chain(&self, chain: &[VersionInfo]) -> Result<()> {
         self.head.iter().try_for_each(|head| require_common_chain(head, chain, "the remote"))
     }
@@ -64,12 +93,15 @@ pub(super) fn make_round_trip(
     has_unanswered_attempt: &mut bool,
 ) -> Result<ReceivedReply> {
     if let (Some(source), Some(target)) = (stores.get_lazy_source(), target) {
-        let root = Some(source.create_root_request(remote.get_name(), target.range));
+        let root = source.create_root_request(remote.get_name(), target.range);
+        let root = Some(RootRequest { warm_paths: target.warm_paths.clone(), ..root });
         let reply =
             send_request(remote, stores, SyncRequest { root, ..request }, has_unanswered_attempt)?;
         let fetched = is_accepted(&reply).then(|| {
-            target.receive_mirror(stores, &reply, || {
-                remote.open_mirrors(stores)?.accept_root(source, &reply).map_err(Into::into)
+            target.receive_mirror(stores, &reply, || match (&reply.root, &target.head) {
+                // A retired version has no root, so the clone cannot pull up to the upgrade.
+                (None, Some(head)) => Err(create_version_error(head, &reply.chain)),
+                _ => Ok(remote.open_mirrors(stores)?.accept_root(source, &reply, target.range)?),
             })
         });
         return Ok(ReceivedReply { reply, fetched });

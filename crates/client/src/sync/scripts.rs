@@ -127,8 +127,8 @@ impl RequestRun<'_> {
     /// sequence of a new request if the remote has certainly not run this one.
     fn send_request(&mut self, exchange: &mut Exchange, min_sequence: u64) -> Result<Option<u64>> {
         let request = self.record_request(exchange, min_sequence)?;
-        let (head, range) = (exchange.update.get_head(), exchange.update.get_pull_range([]));
-        let (target, mut is_unanswered) = (PullTarget { range, head: Some(head.clone()) }, false);
+        let range = exchange.update.get_pull_range([]);
+        let (target, mut is_unanswered) = (PullTarget::new(exchange.update, range, false)?, false);
         let (result, must_restart) = exchange.run_unlocked(|remote, stores| {
             make_round_trip(remote, stores, request, Some(&target), &mut is_unanswered)
         })?;

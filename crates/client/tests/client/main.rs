@@ -26,6 +26,7 @@ mod late_losses;
 mod late_query_shapes;
 mod late_redirects;
 mod late_values;
+mod lazy;
 mod merge_bases;
 mod migrated_deletes;
 mod migrated_reinserts;

@@ -73,6 +73,22 @@ fn start_default_node() -> TestCluster {
     start_node(Limits { cache_mib: 64, ..Limits::default() })
 }
 
+/// What kind of clones [`Remote::create_clone`] makes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum CloneKind {
+    Full,
+    Lazy,
+    /// Lazy, with the smallest caches, and without any chunk that a request does not need.
+    Uncached,
+}
+
+thread_local! {
+    /// The kind for this thread. `ANABRANCH_TEST_LAZY_CLONES` tries tests of full clones on lazy ones.
+    pub static CLONE_KIND: std::cell::Cell<CloneKind> = std::cell::Cell::new(
+        std::env::var_os("ANABRANCH_TEST_LAZY_CLONES").map_or(CloneKind::Full, |_| CloneKind::Lazy),
+    );
+}
+
 /// A one-node remote and a directory for its clones.
 pub struct Remote {
     pub cluster: TestCluster,
@@ -202,10 +218,19 @@ impl Remote {
     pub fn create_clone_with(&self, name: &str, request: CloneRequest) -> TestClone {
         let store_directory = self.get_store_directory();
         let request = CloneRequest { store_directory: store_directory.as_deref(), ..request };
-        let path = self.get_path(name);
-        self.wrap(
-            Repository::clone_from(&self.get_url(), &path, request, self.get_options()).unwrap(),
-        )
+        let (path, mut options) = (self.get_path(name), self.get_options());
+        let request = match CLONE_KIND.get() != CloneKind::Full || request.is_lazy {
+            true => CloneRequest { is_lazy: true, store_directory: None, ..request },
+            false => request,
+        };
+        if CLONE_KIND.get() == CloneKind::Uncached {
+            options.cache_size = 0;
+            options.reply_filter = Some(std::sync::Arc::new(|chunks, is_required| {
+                chunks.truncate(is_required.into());
+                Ok(())
+            }));
+        }
+        self.wrap(Repository::clone_from(&self.get_url(), &path, request, options).unwrap())
     }
 
     /// Opens another handle to the clone `name`.

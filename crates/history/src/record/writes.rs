@@ -91,6 +91,7 @@ impl WriteRecorder<'_> {
         let Some(changes) = list_row_changes(self.history, table, &before, &after)? else {
             return Ok(None);
         };
+        base.rows.fetch_keys(nodes, changes.iter().map(|change| &change.key.0))?;
         let entries: Vec<_> = match entries.is_empty() {
             true => Vec::new(),
             false => entries.scan(nodes).into_entries().try_collect()?,

@@ -12,5 +12,5 @@ mod store;
 mod timeline;
 
 pub use failures::{FailureLog, Operation};
-pub use source::{Connector, LazySource, ReplyFilter};
+pub use source::{Connector, LazySource, RebuildPermit, ReplyFilter};
 pub use store::FetchingStore;

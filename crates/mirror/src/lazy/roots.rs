@@ -1,6 +1,6 @@
 //! The mirrors of a lazy clone. Each is a root that the remote has sent, and no reference names it.
 
-use anabranch_history::EntryReference;
+use anabranch_history::{EntryReference, HistoryError};
 use anabranch_migrate::Plan;
 use anabranch_protocol::{ExpectedHistory, Root, RootId, RootRequest, SyncReply, SyncRequest};
 
@@ -22,8 +22,16 @@ impl LazySource {
 
 impl Mirrors {
     /// Stores the root of `reply`. It is durable after the next sync of the store.
-    pub fn accept_root(&self, source: &LazySource, reply: &SyncReply) -> Result<Mirror> {
-        let root = reply.root.as_ref().ok_or(MirrorError::UnansweredPull(reply.tip.index))?;
+    pub fn accept_root(
+        &self,
+        source: &LazySource,
+        reply: &SyncReply,
+        range: VersionRange,
+    ) -> Result<Mirror> {
+        let root = reply.root.as_ref().ok_or(match range.newest < reply.first_live_version {
+            true => HistoryError::RetiredVersion(range.newest).into(),
+            false => MirrorError::UnansweredPull(reply.tip.index),
+        })?;
         self.write_root(source, root)
     }
 
@@ -45,7 +53,7 @@ impl Mirrors {
         let root = Some(source.create_root_request(&remote.branch_name, range));
         let request = SyncRequest { root, ..SyncRequest::default() };
         let reply = remote.send_request(store, request, &*store.chunks)?.reply;
-        Ok((self.accept_root(source, &reply)?, reply))
+        Ok((self.accept_root(source, &reply, range)?, reply))
     }
 
     /// Makes the remote's run of `plan` the result of the [`crate::RunCache`]. `previous` is the state before

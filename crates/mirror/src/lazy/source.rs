@@ -5,7 +5,8 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
 use anabranch_protocol::{
-    MAX_CHUNK_BATCH_LENGTH, MAX_ROOT_COUNT, RemoteClient, RemoteError, Root, RootId,
+    ExpectedHistory, MAX_CHUNK_BATCH_LENGTH, MAX_ROOT_COUNT, RemoteClient, RemoteError, Root,
+    RootId, RootRequest,
 };
 use anabranch_store::{Chunk, ChunkCache, ChunkHash, StoreError};
 use anabranch_tree::PathQuery;
@@ -16,14 +17,17 @@ use super::FailureLog;
 /// Returns the client of the clone's remote.
 pub type Connector = Arc<dyn Fn() -> Result<Arc<RemoteClient>, RemoteError> + Send + Sync>;
 
-/// Can change or fail each reply of the remote to a lazy clone. Tests use it to inject faults.
-pub type ReplyFilter = Arc<dyn Fn(&mut Vec<Chunk>) -> Result<(), RemoteError> + Send + Sync>;
+/// Can change or fail each reply of the remote to a lazy clone. Tests use it to inject faults. Its second argument
+/// says whether the clone waits for the reply's data, and not only caches it in advance.
+pub type ReplyFilter = Arc<dyn Fn(&mut Vec<Chunk>, bool) -> Result<(), RemoteError> + Send + Sync>;
 
 /// What all views of one handle to a lazy clone share.
 pub struct LazySource {
     cache: ChunkCache,
     filter: Option<ReplyFilter>,
     failures: FailureLog,
+    /// Has a further owner for each [`RebuildPermit`].
+    permits: Arc<()>,
     connector: Mutex<Option<Connector>>,
     /// The roots that the handle has used, the most recent first.
     roots: Mutex<Vec<RootId>>,
@@ -31,11 +35,16 @@ pub struct LazySource {
     pub(super) upgraded_root: Mutex<Option<(RootId, Branch)>>,
 }
 
+/// While it exists, a fetch makes the remote rebuild an expired root, at a cost that grows with its age.
+pub struct RebuildPermit {
+    _owner: Arc<()>,
+}
+
 impl LazySource {
     /// Returns a source that keeps its chunks in `cache`. It needs [`Self::set_connector`].
     pub fn new(cache: ChunkCache, filter: Option<ReplyFilter>) -> Self {
-        let (failures, connector, roots, upgraded_root) = Default::default();
-        Self { cache, filter, failures, connector, roots, upgraded_root }
+        let (failures, permits, connector, roots, upgraded_root) = Default::default();
+        Self { cache, filter, failures, permits, connector, roots, upgraded_root }
     }
 
     /// Sets the remote of later fetches.
@@ -51,6 +60,11 @@ impl LazySource {
     /// Returns the record of failed fetches.
     pub fn get_failures(&self) -> &FailureLog {
         &self.failures
+    }
+
+    /// Lets fetches succeed on an expired root, for an operation that a pull cannot replace.
+    pub fn permit_rebuilds(&self) -> RebuildPermit {
+        RebuildPermit { _owner: Arc::clone(&self.permits) }
     }
 
     /// Makes `root` the first one that later fetches name.
@@ -69,7 +83,7 @@ impl LazySource {
     /// Caches the chunks that came with `root`. They only save later requests.
     pub(super) fn cache_root_chunks(&self, root: &Root) {
         let mut chunks = root.chunks.unpack(MAX_CHUNK_BATCH_LENGTH).unwrap_or_default();
-        if self.filter_reply(&mut chunks).is_ok() && !chunks.is_empty() {
+        if self.filter_reply(&mut chunks, false).is_ok() && !chunks.is_empty() {
             self.cache.put_chunks(&chunks);
         }
     }
@@ -81,8 +95,8 @@ impl LazySource {
         queries: &[PathQuery],
     ) -> Result<Chunk, StoreError> {
         self.record_call(|client| {
-            let mut chunks = client.get_paths(&self.list_roots(), queries)?;
-            self.filter_reply(&mut chunks)?;
+            let mut chunks = self.get_paths(client, queries)?;
+            self.filter_reply(&mut chunks, true)?;
             self.cache.put_chunks(&chunks);
             chunks.into_iter().find(|chunk| chunk.hash() == *hash).ok_or_else(|| {
                 RemoteError::new(ErrorCode::Corrupt, format!("the reply lacks chunk {hash}"))
@@ -90,8 +104,35 @@ impl LazySource {
         })
     }
 
-    fn filter_reply(&self, chunks: &mut Vec<Chunk>) -> Result<(), RemoteError> {
-        self.filter.as_ref().map_or(Ok(()), |filter| filter(chunks))
+    fn get_paths(
+        &self,
+        client: &RemoteClient,
+        queries: &[PathQuery],
+    ) -> Result<Vec<Chunk>, RemoteError> {
+        let roots = self.list_roots();
+        let mut rebuilt_roots = roots.iter().filter(|_| Arc::strong_count(&self.permits) > 1);
+        loop {
+            let result = client.get_paths(&roots, queries);
+            let is_expired =
+                result.as_ref().is_err_and(|it| it.get_code() == ErrorCode::RootExpired);
+            let Some(RootId { branch, entry, oldest_version }) =
+                rebuilt_roots.next().filter(|_| is_expired)
+            else {
+                return result;
+            };
+            let (max_entry_index, oldest_version) = (Some(entry.index), Some(*oldest_version));
+            let request = RootRequest { max_entry_index, oldest_version, ..RootRequest::default() };
+            let history = ExpectedHistory { database_id: None, entry: Some(*entry) };
+            match client.get_root(branch, history, request) {
+                Err(error) if error.get_code() == ErrorCode::Unavailable => return Err(error),
+                // A root whose version is retired or whose branch is deleted may not be the needed one.
+                _ => {}
+            }
+        }
+    }
+
+    fn filter_reply(&self, chunks: &mut Vec<Chunk>, is_required: bool) -> Result<(), RemoteError> {
+        self.filter.as_ref().map_or(Ok(()), |filter| filter(chunks, is_required))
     }
 
     /// Makes a request for data that a full clone would hold, and records its failure.
@@ -99,7 +140,9 @@ impl LazySource {
         &self,
         call: impl FnOnce(&RemoteClient) -> Result<T, RemoteError>,
     ) -> Result<T, StoreError> {
-        self.record_call(|client| self.filter_reply(&mut Vec::new()).and_then(|()| call(client)))
+        self.record_call(|client| {
+            self.filter_reply(&mut Vec::new(), true).and_then(|()| call(client))
+        })
     }
 
     fn record_call<T>(

@@ -67,6 +67,4 @@ impl PathFetcher for FetchingStore {
     fn fetch_paths(&self, queries: &[PathQuery]) -> Result<(), StoreError> {
         queries.first().map_or(Ok(()), |first| self.fetch_chunk(&first.subtree, queries).map(drop))
     }
-
-    fn record_lookup(&self, _tree: ChunkHash, _key: &[u8]) {}
 }

@@ -169,6 +169,11 @@ impl<'a> TableCursor<'a> {
         index_key: &Bytes,
     ) -> Result<(Bytes, Bytes), TableError> {
         let key = index_key.slice_ref(self.get_primary_key(entry)?);
+        if let Position::Search(index) = self.position
+            && self.trees.rows.needs_fetch(&self.nodes, &key)?
+        {
+            self.searches[index].1.fetch_next_rows(index_key)?;
+        }
         match self.trees.rows.get(&self.nodes, &key)? {
             Some(value) => Ok((key, value)),
             None => Err(TableError::InconsistentIndex {

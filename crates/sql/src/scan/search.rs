@@ -3,9 +3,11 @@
 //! Parameters, IN lists and join operands are unknown when a statement is planned. So a search that
 //! has several routes counts the entries of each in its tree, and takes the cheapest.
 
+use std::cell::Cell;
+use std::ops::Bound;
 use std::sync::Arc;
 
-use anabranch_table::{KeyRange, RowReader, TableTrees, Value, decode_key_cells};
+use anabranch_table::{KeyRange, RowReader, TableError, TableTrees, Value, decode_key_cells};
 use anabranch_tree::{BulkContext, Direction, LayeredCursor, LayeredTree, NodeStore};
 use bytes::Bytes;
 use rusqlite::vtab::Filters;
@@ -25,6 +27,11 @@ const CHEAP_ROW_COUNT: u64 = 16;
 /// The parts of a range that are read before threads start. Workers read up to two parts each in
 /// vain if SQLite stops early, so this bounds the waste of a scan under LIMIT.
 const SERIAL_PART_COUNT: u64 = 4;
+
+/// Over a store that fetches, each absent row of an index scan is fetched with this many times more rows than
+/// the previous one, up to the maximum.
+const FETCH_GROWTH_FACTOR: usize = 4;
+const MAX_FETCHED_KEY_COUNT: usize = 1024;
 
 /// The current entry of a scan.
 pub(super) enum Entry {
@@ -57,6 +64,8 @@ pub(super) struct Search<'a> {
     remainder: Remainder,
     join_index: JoinIndex,
     recorder: Option<ReadRecorder<'a>>,
+    /// The number of rows in the last call of [`Search::fetch_next_rows`].
+    fetched_row_count: Cell<usize>,
 }
 
 impl<'a> Search<'a> {
@@ -82,6 +91,7 @@ impl<'a> Search<'a> {
             conditions: Vec::new(),
             remainder: Remainder::Ranks(Vec::new()),
             join_index: JoinIndex::default(),
+            fetched_row_count: Cell::new(1),
         }
     }
 
@@ -225,7 +235,7 @@ impl<'a> Search<'a> {
                 key.map_or(Ok(None), |key| find_row(&self.nodes, &self.rows, key))
             }
             Remainder::Ranges { ranges, current, read_ahead, read_count } => loop {
-                let (route, (_, cursor)) =
+                let (route, (tree, cursor)) =
                     (&self.plan.routes[self.route_index], &mut self.trees[self.route_index]);
                 if let Some(workers) = read_ahead {
                     match workers.read_next_entry(route, read_count)? {
@@ -250,11 +260,41 @@ impl<'a> Search<'a> {
                 }
                 let Some(range) = ranges.pop() else { return Ok(None) };
                 charge_lookup(0)?;
+                if !ranges.is_empty() && tree.needs_fetch(&self.nodes, &range.start)? {
+                    let next = std::iter::once(&range).chain(ranges.iter().rev());
+                    let keys = next.take(MAX_FETCHED_KEY_COUNT).map(|range| &range.start);
+                    tree.get_canonical_layer().fetch_keys(&self.nodes, keys)?;
+                }
                 let (start, end) = range.get_bounds();
                 cursor.seek(start, end, route.direction);
                 *current = Some((range, *read_count + SERIAL_PART_COUNT * get_part_length(route)));
             },
         }
+    }
+
+    /// Fetches the absent rows of the current index entry `entry_key` and of the next ones in one request.
+    #[cold]
+    pub(super) fn fetch_next_rows(&self, entry_key: &[u8]) -> Result<(), TableError> {
+        let route = &self.plan.routes[self.route_index];
+        let (Remainder::Ranges { current: Some((range, _)), .. }, Some(index)) =
+            (&self.remainder, &self.table.layouts[route.layout].index)
+        else {
+            return Ok(());
+        };
+        let (start, end) = match (route.direction, range.get_bounds()) {
+            (Direction::Forward, (_, end)) => (Bound::Included(entry_key), end),
+            (Direction::Backward, (start, _)) => (start, Bound::Included(entry_key)),
+        };
+        let row_count =
+            (self.fetched_row_count.get() * FETCH_GROWTH_FACTOR).min(MAX_FETCHED_KEY_COUNT);
+        self.fetched_row_count.set(row_count);
+        let entries =
+            self.trees[self.route_index].0.range(&self.nodes, start, end, route.direction);
+        let mut keys = Vec::new();
+        for entry in entries.into_entries().take(row_count) {
+            keys.push(index.get_primary_key(&entry?.0)?.to_vec());
+        }
+        Ok(self.rows.get_canonical_layer().fetch_keys(&self.nodes, keys)?)
     }
 
     /// Hands the current range after `last_key` to worker threads, if enough of it remains.
@@ -279,7 +319,8 @@ impl<'a> Search<'a> {
         let core_count = BulkContext::new(&self.nodes).get_thread_count();
         let worker_count = core_count.min(MAX_WORKER_COUNT).min(part_count as usize / 2);
         // A budget counts only the work of its own thread.
-        if worker_count < 2 || is_metered() {
+        // Over a store that fetches, workers would fetch the rows of an index one at a time.
+        if worker_count < 2 || is_metered() || self.nodes.get_fetcher().is_some() {
             return Ok(());
         }
         let filters = (self.conditions.iter().enumerate())

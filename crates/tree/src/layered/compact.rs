@@ -69,6 +69,17 @@ impl LayeredTree {
         new_base.apply(nodes, &edits)
     }
 
+    /// Returns the first `max_count` keys that the deltas edit.
+    pub fn list_edited_keys(
+        &self,
+        nodes: &NodeStore,
+        max_count: usize,
+    ) -> Result<Vec<bytes::Bytes>> {
+        let mut entries = MergedDeltas::load(nodes, self.get_deltas())?.select_all_keys(nodes)?;
+        let entries = std::iter::from_fn(|| entries.read_entry(nodes).transpose());
+        entries.take(max_count).map(|entry| Ok(entry?.share_key())).collect()
+    }
+
     fn list_edits(&self, nodes: &NodeStore) -> Result<Vec<Edit>> {
         let mut entries = MergedDeltas::load(nodes, self.get_deltas())?.select_all_keys(nodes)?;
         let mut edits = Vec::new();

@@ -124,8 +124,8 @@ impl Fleet {
         let (number, branch, version) =
             (self.record.action_number, &status.branch, status.schema_version);
         self.record.transcript.push(format!(
-            "{number}: clone {} on {branch} at version {version}: {command:?}",
-            action.clone
+            "{number}: clone {} on {branch} at version {version} and root {:.8}: {command:?}",
+            action.clone, status.root_hash
         ));
         let (user, state) = (
             &mut User {

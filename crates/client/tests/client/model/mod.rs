@@ -6,9 +6,10 @@ mod commands;
 mod decisions;
 mod fixed_histories;
 mod fleet;
+pub mod lazy;
 mod ledger;
 mod schema;
-mod seeds;
+pub mod seeds;
 mod tokens;
 mod user;
 
@@ -23,7 +24,7 @@ use self::seeds::{
     run_seeds, run_with_timeout,
 };
 
-type Counts = BTreeMap<String, usize>;
+pub type Counts = BTreeMap<String, usize>;
 
 /// The kind of failure in which the two runs have reported other conflicts or listed other writes.
 const MIGRATION_EFFECT: &str = "an unrelated migration changes a conflict";

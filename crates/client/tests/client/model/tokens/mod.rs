@@ -4,6 +4,7 @@
 mod decisions;
 mod edits;
 mod generator;
+mod lazy;
 mod ledger;
 mod merges;
 mod properties;

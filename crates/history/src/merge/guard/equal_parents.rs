@@ -27,7 +27,8 @@ impl KeyCheck<'_> {
             && self.has_same_parents(first, &second.stamp)?)
     }
 
-    /// Returns whether the parents of `insert` are those that the commit `other` had under their keys.
+    /// Returns whether the parents of `insert` are those that the commit `other` had under their keys. Only
+    /// updated references are compared.
     pub(super) fn has_same_parents(&self, insert: &DecodedWrite, other: &Stamp) -> Result<bool> {
         let (rows, version) = (self.rows, self.key.version);
         let schema = rows.history.get_schema(rows.branch, version)?;
@@ -35,7 +36,14 @@ impl KeyCheck<'_> {
         let paths =
             PathReader { rows, retired_sources: &RetiredSources::default(), first_position };
         for (index, foreign_key) in self.table.foreign_keys.iter().enumerate() {
-            let Some(parent) = schema.get_table(foreign_key.parent_table) else { continue };
+            let is_updated = self
+                .history
+                .list_cell_writes()
+                .any(|it| it.column.is_some_and(|it| foreign_key.columns.contains(&it)));
+            let Some(parent) = schema.get_table(foreign_key.parent_table).filter(|_| is_updated)
+            else {
+                continue;
+            };
             let Some(key) = self.find_parent_key(insert, index, foreign_key, parent) else {
                 continue;
             };

@@ -43,4 +43,6 @@ super::pin_histories! {
         HOSTILE 30866 [0, 4, 5, 18, 19, 21, 24, 26, 40];
     child_that_a_cleanup_no_longer_drops_conflicts_with_a_swap_of_its_parent:
         HOSTILE 37256 [2, 9, 12, 23, 25, 26];
+    equal_inserts_merge_although_one_author_had_a_discarded_move_of_their_parent:
+        HOSTILE 44913 [3, 17, 26, 38, 49];
 }

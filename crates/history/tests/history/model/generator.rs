@@ -112,6 +112,23 @@ impl Mix {
         }
     };
 
+    /// One or two parents that clones write, delete and revert between frequent syncs. Most authors then lack
+    /// only the end of the log, so the result depends on how far back the guard reads.
+    #[rustfmt::skip]
+    pub const SHORT_WINDOWS: Self = {
+        use {Action::*, StatementKind::*};
+        Self {
+            key_count: 2,
+            initial_row_count: 1,
+            migrations: &[Migration::Backfill, Migration::Rekey],
+            branch_counts: &[1],
+            tables: &[("issue", 12), ("comment", 2)],
+            statements: &[(Insert, 2), (Update, 8), (Increment, 2), (Delete, 5), (Reinsert, 1), (Swap, 1)],
+            actions: &[(Commit, 30), (Sync, 30), (Pull, 10), (Push, 12), (Revert, 18), (Publish, 1)],
+            ..Self::HOSTILE
+        }
+    };
+
     /// Only childless inserts into an `ON DUPLICATE KEEP` table.
     pub const DUPLICATES: Self = Self {
         key_count: 1_000_000,

@@ -157,6 +157,11 @@ fn repeated_resolutions_match_the_oracle() {
 }
 
 #[test]
+fn short_windows_match_the_oracle() {
+    run_histories(Mix::SHORT_WINDOWS, 0..400);
+}
+
+#[test]
 fn identical_inserts_match_the_oracle() {
     run_histories(Mix::DUPLICATES, 0..100);
 }

@@ -45,4 +45,16 @@ super::pin_histories! {
         HOSTILE 37256 [2, 9, 12, 23, 25, 26];
     equal_inserts_merge_although_one_author_had_a_discarded_move_of_their_parent:
         HOSTILE 44913 [3, 17, 26, 38, 49];
+    deletes_of_joined_inserts_together_had_an_update:
+        SHORT_WINDOWS 1646 [1, 2, 8, 9, 10, 14, 15, 16, 18, 23];
+}
+
+// Each of these fails if the guard reads no further back than the incoming authors' common ancestors.
+super::pin_histories! {
+    window_has_what_the_author_of_a_retracted_delete_lacked:
+        SHORT_WINDOWS 132 [0, 11, 27, 28, 29, 30, 41, 43, 45, 46, 47, 48];
+    window_has_the_references_to_a_retracted_parent:
+        SHORT_WINDOWS 339 [7, 8, 10, 16, 17, 19, 25];
+    changed_status_checks_earlier_writes_against_older_versions:
+        SHORT_WINDOWS 851 [1, 2, 6, 8, 11, 12, 14, 16, 18, 23, 24, 25, 26, 27, 28, 30, 35, 37, 39];
 }

@@ -285,10 +285,13 @@ impl Log {
             Some(_) => None,
         };
         let mut removed: BTreeMap<&Creations, Vec<usize>> = BTreeMap::new();
-        for &write in &structural {
-            if let Some(seen) = &self.writes[write].seen_row {
-                removed.entry(&seen.creations).or_default().push(write);
-            }
+        // Some authors may have had only a part of the equal inserts that make up a row.
+        let removals = structural
+            .iter()
+            .filter_map(|&it| Some((&self.writes[it].seen_row.as_ref()?.creations, it)));
+        for (creations, write) in removals.sorted_by_key(|it| std::cmp::Reverse(it.0.len())) {
+            let row = removed.keys().copied().find(|it| creations.is_subset(it));
+            removed.entry(row.unwrap_or(creations)).or_default().push(write);
         }
         if !removed
             .values()

@@ -27,7 +27,10 @@ pub(crate) use json_functions::JSON_OPERATORS;
 pub(crate) use times::INTERVAL_TYPE;
 
 use super::{Inference, ValueType, convert_condition};
-use crate::{CAST_FUNCTION, Call, Expression, ExpressionKind, Operator, Result, StatementError};
+use crate::{
+    CAST_FUNCTION, CONVERT_FUNCTION, Call, Expression, ExpressionKind, Operator, Result,
+    StatementError,
+};
 
 /// What a text is resolved for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +86,9 @@ pub(super) fn translate_call(
     call: &mut Box<Call>,
     arguments: &mut Vec<Expression>,
 ) -> Result<Option<Expression>> {
+    if !inference.role.is_translated() && call.name == CONVERT_FUNCTION {
+        return Err(StatementError::Unsupported("an interval or an array in dialect 1".into()));
+    }
     if !inference.role.is_translated() {
         return Ok(None);
     }

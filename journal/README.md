@@ -6,7 +6,6 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 
 ## Open
 
-- [`--as-of` fails for some commits after an irreproducible migration](bug-open-as-of-after-irreproducible-migration.md)
 - [A conflict that a much later commit has removed is reported](bug-open-conflict-of-first-request.md)
 - [Two deletes of one key conflict although both leave no row](bug-open-deletes-of-one-key-conflict.md)
 - [A copy of a disk image replaces its original's record](bug-open-disk-image-replaces-clone-record.md)
@@ -42,6 +41,7 @@ These are fixed, unless their file says otherwise.
 - [A foreign key action outlived the delete that caused it](bug-actions-without-cause.md)
 - [`add-node` accepted another spelling of a member's address](bug-add-node-accepts-alias.md)
 - [Deletes conflicted across a migration although no side had the row](bug-agreeing-deletes-conflict-across-migration.md)
+- [`--as-of` fails for some commits after an irreproducible migration](bug-as-of-after-irreproducible-migration.md)
 - [The version control tables ignored `--as-of`](bug-as-of-system-tables.md)
 - [A backfilled count omitted a row that won against a retired delete](bug-backfill-omits-row-after-retirement.md)
 - [A backup changed its hard-linked copy](bug-backup-changes-hard-linked-copy.md)

@@ -212,6 +212,16 @@ impl History {
         read_row(self.get_nodes(), get_table(&schema, row.table)?, &rows, &row.key)
     }
 
+    /// Returns whether the migration to the held `version` outputs no row of `table`.
+    pub fn is_base_empty(
+        &self,
+        branch: &Branch,
+        version: SchemaVersion,
+        table: TableId,
+    ) -> Result<bool> {
+        Ok(branch.get_state(version)?.get_base_tree(table).is_empty())
+    }
+
     /// Returns the rows of the previous version that the migration to `version` copied to `row`.
     /// There are none if the migration changed its key and the previous version is retired.
     pub fn list_sources(

@@ -281,6 +281,24 @@ impl History {
         Ok(())
     }
 
+    /// Returns the tables whose rows the migration to the held `version` has changed. Its input must be held too.
+    pub fn list_changed_tables(
+        &self,
+        branch: &Branch,
+        version: SchemaVersion,
+    ) -> Result<Vec<TableId>> {
+        let (input, output) =
+            (branch.get_state(SchemaVersion(version.0 - 1))?, branch.get_state(version)?);
+        let mut tables = Vec::new();
+        for &table in self.get_schema(branch, version)?.tables.keys() {
+            let base = output.get_base_tree(table).into();
+            if !input.get_head_tree(table).has_equal_entries(self.get_nodes(), &base)? {
+                tables.push(table);
+            }
+        }
+        Ok(tables)
+    }
+
     fn require_no_input(
         &self,
         branch: &Branch,

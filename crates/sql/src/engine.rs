@@ -136,7 +136,15 @@ impl Engine {
         if !transaction.has_local_rows {
             let schema = &transaction.snapshot.schema;
             let mut tables = plan.action.list_tables().filter_map(|id| schema.get_table(id));
-            tables.try_for_each(|table| require_synced_table(table))?;
+            tables.try_for_each(|table| {
+                if !transaction.unknown_tables.contains(&table.id) {
+                    return require_synced_table(table);
+                }
+                Err(SqlError::Invalid(format!(
+                    "the rows of {} at this revision depend on an irreproducible migration; read the branch itself instead",
+                    table.name
+                )))
+            })?;
         }
         let _budget = session.connection.enter_budget()?;
         let mut fork_reads = None;

@@ -1,10 +1,11 @@
 //! The state that the statements of one transaction share.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anabranch_table::{HiddenKeyGenerator, RowId, Snapshot};
+use anabranch_table::{HiddenKeyGenerator, RowId, Snapshot, TableId};
 use anabranch_tree::NodeStore;
 
 use crate::{ReadLog, ReadSet, SqlError};
@@ -56,6 +57,8 @@ pub struct Transaction {
     pub has_stored_chunks: bool,
     /// Whether `snapshot` has the rows of local tables. That of a revision lacks them.
     pub has_local_rows: bool,
+    /// The tables of a revision whose rows depend on an irreproducible migration. No statement may read them.
+    pub unknown_tables: BTreeSet<TableId>,
     /// What the earlier transactions have read that one commit will share with this one.
     pub uncommitted_reads: Option<Arc<dyn AsRef<ReadLog> + Send + Sync>>,
     /// Recorded only if the caller sets `Some`, and there is a `read_set`.
@@ -88,6 +91,7 @@ impl Transaction {
             hidden_keys,
             has_stored_chunks: false,
             has_local_rows: true,
+            unknown_tables: BTreeSet::new(),
             uncommitted_reads: None,
             unchanged_rows: None,
             fork_reads: Arc::default(),
@@ -125,6 +129,7 @@ impl Transaction {
             is_recording_fork: self.is_recording_fork || self.read_set.is_some(),
             read_set: None,
             has_local_rows: self.has_local_rows,
+            unknown_tables: self.unknown_tables.clone(),
             ..Self::with_start_time(self.snapshot.clone(), self.start_time, &[])
         }
     }

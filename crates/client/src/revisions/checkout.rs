@@ -3,6 +3,9 @@
 //! The log is rewound to the last entry that the state contains whole, and the state's remaining
 //! commits are merged on top. No trees are kept for old commits.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{
     AcceptedCommit, Branch, Commit, CommitId, Entry, EntryReference, MergeRequest,
@@ -10,13 +13,14 @@ use anabranch_history::{
 };
 use anabranch_mirror::{Mirror, Mirrors, MissingHistory, VersionRange, find_upgrades};
 use anabranch_store::ChunkHash;
-use anabranch_table::{SchemaVersion, Snapshot};
+use anabranch_table::{SchemaVersion, Snapshot, TableId};
 use anabranch_tree::{Direction, NodeStore};
 
 use super::diff::{is_merge_commit, list_commit_parts};
 use super::entries::EntryReader;
 use super::selection::{Selection, select_ancestors, select_earlier_commits, select_state};
 use super::state_id::StateId;
+use super::unknown_tables::{graft_irreproducible_commits, list_unknown_tables};
 use super::{ReadView, record_pushed_commits};
 use crate::commit::run_merge;
 use crate::commit_factory::CommitFactory;
@@ -98,12 +102,21 @@ pub(crate) struct RevisionReader<'a> {
     factory: CommitFactory,
     separates_rows: bool,
     retains_log: bool,
+    /// Present if a state may omit the commits that cannot pass an irreproducible migration.
+    omitted_commits: Option<RefCell<Vec<Commit>>>,
 }
 
 impl<'a> RevisionReader<'a> {
     pub fn new(workspace: &'a Workspace, connections: &'a ConnectionCache) -> Self {
         let factory = CommitFactory::new(connections.get_options());
-        Self { workspace, connections, factory, separates_rows: true, retains_log: false }
+        Self {
+            workspace,
+            connections,
+            factory,
+            separates_rows: true,
+            retains_log: false,
+            omitted_commits: None,
+        }
     }
 
     /// Makes a downloaded state continue the log of the current branch, which it is to replace.
@@ -119,6 +132,16 @@ impl<'a> RevisionReader<'a> {
     /// must add them.
     pub fn with_separation(self, separates_rows: bool) -> Self {
         Self { separates_rows, ..self }
+    }
+
+    /// Like [`Self::check_out`], for reading. Also returns the tables that have [no known rows](super::unknown_tables).
+    pub fn check_out_known_tables(self, revision: &str) -> Result<(Checkout, BTreeSet<TableId>)> {
+        let reader = Self { omitted_commits: Some(RefCell::default()), ..self };
+        let checkout = reader.check_out(revision)?;
+        let omitted = reader.omitted_commits.unwrap_or_default().into_inner();
+        let tables =
+            list_unknown_tables(reader.workspace.get_history(), &checkout.branch, &omitted)?;
+        Ok((checkout, tables))
     }
 
     pub fn check_out(&self, revision: &str) -> Result<Checkout> {
@@ -450,6 +473,10 @@ impl<'a> RevisionReader<'a> {
         let mut missing = MissingHistory::default();
         let mut start = history.rewind(&source.branch, selection.entry.index).map_err(Error::from);
         let (start, branch) = loop {
+            if let (Some(omitted), Ok(start)) = (&self.omitted_commits, &start) {
+                let commits = selection.commits.iter_mut().map(|(_, commit)| commit);
+                omitted.borrow_mut().extend(graft_irreproducible_commits(history, start, commits));
+            }
             let commits: Vec<_> =
                 selection.commits.iter().map(|(_, commit)| commit.clone()).collect();
             let merged = start.and_then(|start| {

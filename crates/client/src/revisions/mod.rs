@@ -21,6 +21,7 @@ mod row_history;
 mod selection;
 mod shared_commits;
 mod state_id;
+mod unknown_tables;
 
 use anabranch_base::ErrorCode;
 
@@ -46,6 +47,7 @@ pub(crate) use row_history::read_row_history;
 pub(crate) use shared_commits::{
     forget_sent_commits, list_shared_commits, record_pushed_commits, record_sent_commits,
 };
+pub(crate) use unknown_tables::list_reachable_tables;
 
 use crate::{Error, Result};
 

@@ -1,5 +1,6 @@
 //! A session that runs statements one at a time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
@@ -7,7 +8,7 @@ use anabranch_sql::{
     Description, Engine, ExternalFunction, ExternalTable, InterruptHandle, Outcome, ResultColumn,
     ResultSet, RowSink, SqlError, Statement, StatementKind, Transaction,
 };
-use anabranch_table::{ChainHash, ColumnType, SchemaVersion, Snapshot, Value};
+use anabranch_table::{ChainHash, ColumnType, SchemaVersion, Snapshot, TableId, Value};
 
 use parking_lot::Mutex;
 
@@ -51,14 +52,23 @@ pub struct Connection {
     pub(super) branch_name: Option<String>,
     /// Whether the next script decides `version` and `branch_name`.
     pub(super) is_version_deferred: bool,
-    /// The rows of a connection to a fixed revision, and an unsaved workspace whose head it is.
-    revision_rows: Option<(Snapshot, Arc<Workspace>)>,
+    revision_rows: Option<RevisionRows>,
     pub(super) transaction: Option<OpenTransaction>,
     pub(super) commit_settings: CommitSettings,
     is_read_only: bool,
     is_failed: bool,
     /// Whether the last statement was a `COMMIT` that failed.
     has_failed_commit: bool,
+}
+
+/// What a connection to a fixed revision reads.
+#[derive(Clone)]
+struct RevisionRows {
+    rows: Snapshot,
+    /// An unsaved workspace whose head is the revision.
+    workspace: Arc<Workspace>,
+    /// See [`Transaction::unknown_tables`].
+    unknown_tables: BTreeSet<TableId>,
 }
 
 /// Implements [`crate::Repository::connect_sql`].
@@ -76,13 +86,19 @@ pub(crate) fn connect_sql_at(
     revision: &str,
 ) -> Result<Connection> {
     let workspace = storage.load_workspace()?;
-    let checkout = RevisionReader::new(&workspace, connections).check_out(revision)?;
+    let (checkout, unknown_tables) =
+        RevisionReader::new(&workspace, connections).check_out_known_tables(revision)?;
     let rows = workspace.get_history().get_head(&checkout.branch)?;
     let mut state = Workspace::clone(&workspace);
     (state.state.branch, state.state.stopped_merge) = (checkout.state, None);
     state.set_head(checkout.branch);
     state.edit_working_set().clear();
-    Ok(Connection::new(storage, connections, workspace, Some((rows, Arc::new(state)))))
+    Ok(Connection::new(
+        storage,
+        connections,
+        workspace,
+        Some(RevisionRows { rows, workspace: Arc::new(state), unknown_tables }),
+    ))
 }
 
 impl Connection {
@@ -90,22 +106,21 @@ impl Connection {
         storage: &CloneStorage,
         connections: &ConnectionCache,
         workspace: Arc<Workspace>,
-        revision_rows: Option<(Snapshot, Arc<Workspace>)>,
+        revision_rows: Option<RevisionRows>,
     ) -> Self {
         let mut engine = Engine::new(workspace.stores.get_nodes().clone());
         engine.set_bulk_context(workspace.get_history().get_context().clone());
         let version = match &revision_rows {
-            Some((rows, _)) => (rows.schema.version, rows.schema.chain_hash),
+            Some(RevisionRows { rows, .. }) => (rows.schema.version, rows.schema.chain_hash),
             None => (workspace.get_version(), workspace.get_head().get_chain_hash()),
         };
         let branch_name = revision_rows.is_none().then(|| workspace.state.branch_name.clone());
         let engine_workspace = Arc::new(Mutex::new(workspace));
-        register_system_tables(
-            &mut engine,
-            connections,
-            &engine_workspace,
-            revision_rows.as_ref().map(|(_, workspace)| workspace),
-        );
+        // They would describe a state that lacks a commit.
+        if revision_rows.as_ref().is_none_or(|revision| revision.unknown_tables.is_empty()) {
+            let revision = revision_rows.as_ref().map(|revision| &revision.workspace);
+            register_system_tables(&mut engine, connections, &engine_workspace, revision);
+        }
         Self {
             storage: storage.clone(),
             connections: connections.clone(),
@@ -458,9 +473,10 @@ impl Connection {
             && !self.storage.get_options().is_sql_read_only;
         let mut transaction =
             OpenTransaction::begin(&self.storage, is_exclusive, self.get_interrupt_handle())?;
-        if let Some((rows, _)) = &self.revision_rows {
+        if let Some(RevisionRows { rows, unknown_tables, .. }) = &self.revision_rows {
             transaction.rows = Transaction::new(rows.clone(), &[]);
             transaction.rows.has_local_rows = false;
+            transaction.rows.unknown_tables.clone_from(unknown_tables);
         }
         Ok(transaction)
     }

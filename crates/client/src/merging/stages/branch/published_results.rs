@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Commit, CommitKind, History, HistoryError, Parent};
 use anabranch_protocol::DEFAULT_BRANCH;
-use anabranch_table::{SchemaVersion, TableId};
+use anabranch_table::SchemaVersion;
 
+use crate::revisions::list_reachable_tables;
 use crate::storage::{BranchState, Workspace};
 use crate::upgrade::read_remote_verdicts;
 use crate::{Error, Result};
@@ -115,33 +116,4 @@ fn find_diverged_table(
     }
     let schema = history.get_schema(merged, version)?;
     Ok(tables.into_iter().find_map(|it| schema.get_table(it)).map(|table| table.name.clone()))
-}
-
-/// Returns the tables whose base at `version` can depend on the `written` tables of older versions.
-fn list_reachable_tables(
-    history: &History,
-    branch: &Branch,
-    written: &BTreeMap<SchemaVersion, BTreeSet<TableId>>,
-    version: SchemaVersion,
-) -> Result<BTreeSet<TableId>, HistoryError> {
-    let mut tables = BTreeSet::new();
-    let oldest = written.keys().next().unwrap_or(&version);
-    for previous in (oldest.0..version.0).map(SchemaVersion) {
-        tables.extend(written.get(&previous).into_iter().flatten());
-        let schema = history.get_schema(branch, previous)?;
-        // A merge applies the foreign key actions of a parent to concurrent children.
-        while let Some(child) = schema.tables.values().find(|table| {
-            !tables.contains(&table.id)
-                && table.foreign_keys.iter().any(|key| tables.contains(&key.parent_table))
-        }) {
-            tables.insert(child.id);
-        }
-        let plan = history.get_plan(branch, SchemaVersion(previous.0 + 1))?;
-        // The data flow of a refused migration can lack steps.
-        if plan.is_refused() {
-            return Ok(history.get_schema(branch, version)?.tables.keys().copied().collect());
-        }
-        plan.get_data_flow().add_dependent_tables(&mut tables);
-    }
-    Ok(tables)
 }

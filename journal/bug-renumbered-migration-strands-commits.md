@@ -30,8 +30,9 @@ name. That was built and then undone, because the tester of the core, a model, s
 
 ## Cost
 
-The originals become one commit. Key updates, deletes of referenced rows and bulk writes are not copied.
+The originals become one commit. Key updates, deletes of referenced rows and bulk writes are copied only in a table that the migration left empty.
+All its rows are the author's own, so the net change is a set of inserts. That covers an import into a new table, whose rows nobody could write again from `show`.
 
 ## Tests
 
-The script, the three above, and three tests in `crates/client/tests/client/undo/aborts.rs`.
+The script, the three above, and four tests in `crates/client/tests/client/undo/aborts.rs`.

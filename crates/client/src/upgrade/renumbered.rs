@@ -2,8 +2,10 @@
 //!
 //! Commits name their chain of migrations, so these cannot be merged themselves. Their net change becomes
 //! one new commit instead. That is sound only for plain edits of rows which are still as their author
-//! saw them, so everything else is refused. Each written cell counts as read.
+//! saw them, and for the rows of a table that the migration left empty, so everything else is refused.
+//! Each written cell counts as read.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::ErrorCode;
@@ -175,6 +177,16 @@ impl RenumberedBranch<'_> {
             for (table, writes) in
                 commit.changesets.iter().filter(|it| it.version == last).flat_map(|it| &it.tables)
             {
+                // Whatever the commits did with their own rows, the net change only inserts.
+                if self.history.is_base_empty(self.source, last, *table)? {
+                    if let Entry::Vacant(entry) = keys.entry(*table) {
+                        let entries = rows.get_rows_tree(*table).scan(nodes).into_entries();
+                        entry.insert(
+                            entries.map_ok(|(key, _)| Key::from_slice(&key)).try_collect()?,
+                        );
+                    }
+                    continue;
+                }
                 let TableWrites::Rows(writes) = writes else {
                     return Err(self
                         .create_error(format_args!("commit {:.12} is a bulk write", commit.id())));

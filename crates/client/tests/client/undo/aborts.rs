@@ -95,6 +95,19 @@ fn work_on_a_renumbered_migration_is_merged_once() {
 }
 
 #[test]
+fn any_work_in_an_empty_table_of_a_renumbered_migration_is_merged() {
+    let writes = [
+        "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 12000) INSERT INTO teams SELECT i FROM n",
+        "UPDATE teams SET name = 'core' WHERE name = '1'; DELETE FROM teams WHERE name IN ('2', '3')",
+        "INSERT INTO teams VALUES ('2')",
+    ];
+    let script = "a merge aborted-migration-2
+        a sync
+        remote SELECT count(*), max(name), sum(name IN ('1', '2', '3')) FROM teams => 11999|core|1";
+    run_renumbered(&writes, ADD_OWNER, script);
+}
+
+#[test]
 fn work_on_a_renumbered_migration_conflicts_with_a_concurrent_write() {
     let script =
         "a merge aborted-migration-2\nb push UPDATE t SET team = 'web'\na sync => conflict";

@@ -1,8 +1,8 @@
 //! Runs users' queries and DML statements.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use anabranch_frontend::{ValueType, quote_identifier};
 use anabranch_table::{ColumnType, Schema, Snapshot, TableSchema, Value, View};
@@ -22,6 +22,7 @@ pub struct InterruptHandle {
     is_interrupted: Arc<AtomicBool>,
     /// Whether later statements are interrupted too.
     is_persistent: Arc<AtomicBool>,
+    poll: Arc<OnceLock<fn() -> bool>>,
 }
 
 impl InterruptHandle {
@@ -34,6 +35,12 @@ impl InterruptHandle {
     pub fn interrupt_until_resumed(&self) {
         self.is_persistent.store(true, Ordering::SeqCst);
         self.is_interrupted.store(true, Ordering::SeqCst);
+    }
+
+    /// Makes a running statement call `poll` often, and interrupts it once that returns true. It is for
+    /// a cause that only the statement's own thread can see. Only the first call has an effect.
+    pub fn set_poll(&self, poll: fn() -> bool) {
+        self.poll.get_or_init(|| poll);
     }
 
     /// Lets statements run again after [`Self::interrupt_until_resumed`].
@@ -53,6 +60,9 @@ impl InterruptHandle {
     }
 
     fn is_interrupted(&self) -> bool {
+        if self.poll.get().is_some_and(|poll| poll()) {
+            self.interrupt();
+        }
         self.is_interrupted.load(Ordering::Relaxed)
     }
 }

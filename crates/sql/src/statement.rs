@@ -78,6 +78,14 @@ impl Statement {
         self.locks_rows
     }
 
+    /// Returns the most values that the statement can use. A name that is repeated counts each time.
+    pub fn count_parameters(&self) -> usize {
+        let tokens = Lexer::new(&self.text).flatten();
+        tokens.filter(|token| token.kind == crate::TokenKind::Parameter).fold(0, |count, token| {
+            token.text[1..].parse().map_or(count.saturating_add(1), |number| count.max(number))
+        })
+    }
+
     /// Marks the statement as a PostgreSQL client's, in whose `LIKE` patterns a backslash escapes.
     pub fn into_wire_statement(self) -> Self {
         Self { role: TextRole::WireStatement, ..self }

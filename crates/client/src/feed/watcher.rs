@@ -165,24 +165,17 @@ fn list_unpulled_commits(workspace: &Workspace) -> Result<HashSet<CommitId>> {
 impl Watcher {
     /// Returns the next commit, or `None` if the remote has acknowledged none within `timeout`.
     pub fn wait_for_commit(&mut self, timeout: Duration) -> Result<Option<WatchedCommit>> {
+        self.receive_commits(timeout).map(|_| self.take_commit())
+    }
+
+    /// The first half of [`Self::wait_for_commit`]. Returns whether [`Self::take_commit`] has a commit.
+    pub fn receive_commits(&mut self, timeout: Duration) -> Result<bool> {
         let (start_time, mut is_at_end) = (Instant::now(), false);
-        loop {
-            if let Some(FeedCommit { info, changes, continuation }) = self.pending.pop_front() {
-                self.cursor = info.cursor;
-                let changes = Changes {
-                    source: Arc::clone(&self.source),
-                    schema: Arc::clone(&self.schema),
-                    cursor: info.cursor,
-                    received: changes.into_iter(),
-                    continuation,
-                };
-                let remote_schema_version = self.schema.version;
-                return Ok(Some(WatchedCommit { info, remote_schema_version, changes }));
-            }
+        while self.pending.is_empty() {
             self.cursor = self.page_cursor;
             let max_wait = timeout.saturating_sub(start_time.elapsed());
             if is_at_end && max_wait.is_zero() {
-                return Ok(None);
+                return Ok(false);
             }
             let page = self.source.read_page(FeedRequest {
                 cursor: Some(self.cursor),
@@ -193,6 +186,21 @@ impl Watcher {
             is_at_end = page.is_at_end;
             self.add_page(page);
         }
+        Ok(true)
+    }
+
+    /// Returns the next commit if it has been received. It makes no request.
+    pub fn take_commit(&mut self) -> Option<WatchedCommit> {
+        let FeedCommit { info, changes, continuation } = self.pending.pop_front()?;
+        self.cursor = info.cursor;
+        let changes = Changes {
+            source: Arc::clone(&self.source),
+            schema: Arc::clone(&self.schema),
+            cursor: info.cursor,
+            received: changes.into_iter(),
+            continuation,
+        };
+        Some(WatchedCommit { info, remote_schema_version: self.schema.version, changes })
     }
 
     /// Returns the position from which another watcher would return the same commits as this one.

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use anabranch_base::ErrorCode;
-use anabranch_sql::{Description, SqlError, Statement, TokenKind, tokenize};
+use anabranch_sql::{Description, Statement};
 use anabranch_table::Value;
 
 use super::{Connection, ScriptOptions};
@@ -19,11 +19,7 @@ pub(super) fn require_used_parameters(
         if used_count >= parameters.len() {
             break;
         }
-        let tokens = tokenize(statement.text()).map_err(SqlError::from)?;
-        let tokens = tokens.iter().filter(|token| token.kind == TokenKind::Parameter);
-        used_count = used_count.max(tokens.fold(0, |count: usize, token| {
-            token.text[1..].parse().map_or(count.saturating_add(1), |number| count.max(number))
-        }));
+        used_count = used_count.max(statement.count_parameters());
     }
     if used_count >= parameters.len() {
         return Ok(());

@@ -12,6 +12,7 @@
 //! | `sh requires=PROGRAM` | Runs in a separate test, which is ignored by default |
 //! | `sh no_run` | Has only its options checked, like every code span |
 //! | `rust` | Is a doctest of `anabranch-client` |
+//! | `python`, `js` | Is run by `crates/python/tests/test_agents.py` |
 //! | `text` | Is not an example |
 
 mod session;

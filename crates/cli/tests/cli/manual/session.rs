@@ -84,6 +84,11 @@ fn list_steps<'a>(block: &'a Snippet) -> Result<Vec<Step<'a>>, String> {
     let is_development = Regex::new(r"\b(cargo|fleet|python3?) ").unwrap().is_match(text);
     let script = match (&info.split([' ', '=']).collect_vec()[..], path) {
         (["text"] | ["sh", "no_run"], _) => return Ok(Vec::new()),
+        (["python" | "js"], _)
+            if ["docs/python.md:", "README.md:"].iter().any(|it| location.starts_with(it)) =>
+        {
+            return Ok(Vec::new());
+        }
         (["rust"], _) if location.starts_with("docs/library.md:") => return Ok(Vec::new()),
         (["sh" | "console"], _) if is_development => {
             return Err(format!("{location}: a build or a benchmark needs no_run after `sh`"));

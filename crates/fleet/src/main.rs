@@ -25,6 +25,7 @@ mod simulation;
 mod soak;
 mod throughput;
 mod time;
+mod watch;
 mod workload;
 
 use std::fs::File;
@@ -84,6 +85,8 @@ enum Command {
     Postgres(postgres_peer::PostgresOptions),
     /// Let agents take issues from one queue, check every answer, and measure claims a second
     Queue(queue::QueueOptions),
+    /// Measure the time from an acknowledgement until each watcher has the commit
+    Watch(watch::WatchBenchmarkOptions),
     /// Measure this machine's process start, network, hashing, compression and disk
     Roofline(roofline::RooflineOptions),
     /// Measure sync latency, memory and disk use over a million commits
@@ -175,6 +178,11 @@ fn run_command(arguments: Arguments) -> Result<bool> {
             }
         }
         Some(Command::Queue(options)) => match queue::measure_queue(&options, &find_product()?)? {
+            report if prints_json => println!("{}", serde_json::to_string(&report)?),
+            report => print!("{report}"),
+        },
+        Some(Command::Watch(options)) => match watch::measure_watchers(&options, &find_product()?)?
+        {
             report if prints_json => println!("{}", serde_json::to_string(&report)?),
             report => print!("{report}"),
         },

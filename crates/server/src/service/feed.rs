@@ -4,6 +4,7 @@
 //! for it. All watchers share the work of dividing an entry's changes among its commits.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::{Entry, EntryChanges, EntryReference, RowDelta};
@@ -40,6 +41,12 @@ const CACHE_BYTES: u64 = 128 << 20;
 const ESTIMATED_ENTRY_COUNT: usize = 8192;
 /// The memory of a divided entry, as a multiple of its encoded length.
 const MEMORY_FACTOR: usize = 3;
+/// A watcher at the end of the log gets a page at most once in this time for each waiting watcher, so
+/// that many watchers of a busy branch get its commits in batches. See `journal/change-feed.md`.
+const INTERVAL_PER_WATCHER: Duration = Duration::from_micros(50);
+const MAX_INTERVAL: Duration = Duration::from_millis(25);
+/// A timer is not more precise.
+const MIN_INTERVAL: Duration = Duration::from_millis(1);
 
 struct DividedEntry {
     reference: EntryReference,
@@ -72,6 +79,8 @@ pub(crate) struct FeedHandler {
     states: Arc<StateStore>,
     admission: Arc<Admission>,
     entries: Cache<(BranchLogId, u64), Arc<DividedEntry>, EntryWeighter>,
+    /// Each pending request holds a reference.
+    pending_requests: Arc<()>,
 }
 
 impl FeedHandler {
@@ -84,7 +93,7 @@ impl FeedHandler {
             .expect("the options are constant and valid");
         let entries =
             Cache::with_options(options, EntryWeighter, Default::default(), Default::default());
-        Self { storage, states, admission, entries }
+        Self { storage, states, admission, entries, pending_requests: Arc::default() }
     }
 
     /// `state` has every command that was committed before the request. Later states hold only
@@ -98,6 +107,14 @@ impl FeedHandler {
     ) -> Result<Bytes> {
         let deadline = Instant::now() + request.max_wait.min(MAX_FEED_WAIT);
         let (generation, mut applied) = (state.generation, self.states.watch_applied());
+        let _pending = Arc::clone(&self.pending_requests);
+        let interval = self.compute_interval(&state, &path, &request);
+        if interval >= MIN_INTERVAL {
+            drop(state);
+            tokio::time::sleep(interval).await;
+            state = self.states.get_applied_of(generation)?;
+            authorize_token(&state, token, Role::Read)?;
+        }
         loop {
             let (database_id, entry) = (request.database_id, request.cursor.map(|it| it.entry));
             let nodes = self.storage.get_nodes();
@@ -124,13 +141,26 @@ impl FeedHandler {
         }
     }
 
+    /// Returns how long `request` waits even if there is a commit. One that catches up does not wait.
+    fn compute_interval(
+        &self,
+        state: &State,
+        path: &BranchPath,
+        request: &FeedRequest,
+    ) -> Duration {
+        if !state.get_log(path).is_ok_and(|log| is_near_end(log, request)) {
+            return Duration::ZERO;
+        }
+        let interval = INTERVAL_PER_WATCHER * Arc::strong_count(&self.pending_requests) as u32;
+        interval.min(MAX_INTERVAL).min(request.max_wait)
+    }
+
     async fn read_page(
         self: &Arc<Self>,
         log: &Arc<BranchLog>,
         request: &FeedRequest,
     ) -> Result<FeedPage> {
-        let tip = log.branch.get_tip();
-        if tip.index - request.cursor.map_or(tip, |it| it.entry).index <= MAX_INLINE_ENTRY_COUNT
+        if is_near_end(log, request)
             && let Some(page) = self.try_read_page(log, request, Effort::Inline)?
         {
             return Ok(page);
@@ -308,6 +338,12 @@ impl FeedHandler {
         }
         Ok(commit)
     }
+}
+
+fn is_near_end(log: &BranchLog, request: &FeedRequest) -> bool {
+    let tip = log.branch.get_tip();
+    let entry = request.cursor.map_or(tip, |cursor| cursor.entry);
+    tip.index.saturating_sub(entry.index) <= MAX_INLINE_ENTRY_COUNT
 }
 
 fn describe_commits(entry: &Entry, reference: EntryReference) -> Vec<FeedCommitInfo> {

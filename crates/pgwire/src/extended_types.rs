@@ -9,6 +9,8 @@ use crate::values::{Format, WIRE_TYPES, WireType, encode_value};
 
 pub(crate) const INTERVAL_OID: u32 = 1186;
 pub(crate) const OID_ARRAY_OID: u32 = 1028;
+pub(crate) const VECTOR_OID: u32 = 22;
+pub(crate) const VECTOR_ELEMENT_OID: u32 = 21;
 /// The length that stands for NULL.
 const NULL_LENGTH: i32 = -1;
 
@@ -16,6 +18,8 @@ const NULL_LENGTH: i32 = -1;
 pub(crate) enum ExtendedWireType {
     /// An array with elements of this type.
     Array(WireType),
+    /// An `int2vector`, which only results from the catalog have.
+    Vector,
     Interval,
 }
 
@@ -25,12 +29,11 @@ impl ExtendedWireType {
         element.map(Self::Array).or((oid == INTERVAL_OID).then_some(Self::Interval))
     }
 
-    /// Returns `None` for a vector, which is sent as text.
-    pub fn from_type(extended_type: ExtendedType) -> Option<Self> {
+    pub fn from_type(extended_type: ExtendedType) -> Self {
         match extended_type {
-            ExtendedType::Array(element) => Some(Self::Array(WireType::from_column_type(element))),
-            ExtendedType::Interval => Some(Self::Interval),
-            ExtendedType::Vector => None,
+            ExtendedType::Array(element) => Self::Array(WireType::from_column_type(element)),
+            ExtendedType::Interval => Self::Interval,
+            ExtendedType::Vector => Self::Vector,
         }
     }
 
@@ -46,7 +49,11 @@ impl ExtendedWireType {
     }
 
     pub fn get_oid(self) -> u32 {
-        if let Self::Array(element) = self { element.array_oid } else { INTERVAL_OID }
+        match self {
+            Self::Array(element) => element.array_oid,
+            Self::Vector => VECTOR_OID,
+            Self::Interval => INTERVAL_OID,
+        }
     }
 
     /// Returns the name of the type in a cast.
@@ -56,6 +63,7 @@ impl ExtendedWireType {
                 format!("{} ARRAY", element.name)
             }
             Self::Array(element) => format!("{} ARRAY", element.column_type),
+            Self::Vector => "int2vector".into(),
             Self::Interval => "interval".into(),
         }
     }
@@ -69,6 +77,7 @@ impl ExtendedWireType {
         };
         let text = match self {
             Self::Interval => decode_interval(&mut bytes).ok_or_else(create_error)?.to_string(),
+            Self::Vector => return Err(create_error()),
             Self::Array(element) => {
                 let decode = |bytes: Option<&[u8]>| {
                     bytes.map_or(Ok(Value::Null), |it| element.decode_value(it, Format::Binary))
@@ -83,41 +92,51 @@ impl ExtendedWireType {
 
     /// Appends the binary format of the value that `text` spells.
     pub fn encode_binary(self, text: &str, output: &mut Vec<u8>) -> Result<(), SqlError> {
-        let Self::Array(element) = self else {
-            let Interval { months, days, microseconds } = Interval::parse(text)?;
-            output.extend(
-                microseconds
-                    .to_be_bytes()
-                    .into_iter()
-                    .chain(days.to_be_bytes())
-                    .chain(months.to_be_bytes()),
-            );
-            return Ok(());
-        };
-        let array = Array::parse(text)?;
-        let values = array.parse_values(element.column_type.as_str())?;
-        let header = [
-            !values.is_empty() as i32,
-            values.iter().any(Value::is_null) as i32,
-            element.oid as i32,
-        ];
-        let dimension =
-            (!values.is_empty()).then_some([values.len() as i32, array.first_subscript as i32]);
-        output.extend(
-            header.into_iter().chain(dimension.into_iter().flatten()).flat_map(i32::to_be_bytes),
-        );
-        for value in values {
-            let mut bytes = Vec::new();
-            if !value.is_null() {
-                encode_value(&value, Format::Binary, &mut bytes);
+        match self {
+            Self::Array(element) => encode_array(element, text, output)?,
+            Self::Vector => encode_vector(text, output)?,
+            Self::Interval => {
+                let Interval { months, days, microseconds } = Interval::parse(text)?;
+                output.extend(microseconds.to_be_bytes());
+                output.extend([days, months].into_iter().flat_map(i32::to_be_bytes));
             }
-            output.extend(
-                if value.is_null() { NULL_LENGTH } else { bytes.len() as i32 }.to_be_bytes(),
-            );
-            output.extend(bytes);
         }
         Ok(())
     }
+}
+
+fn encode_array(element: WireType, text: &str, output: &mut Vec<u8>) -> Result<(), SqlError> {
+    let array = Array::parse(text)?;
+    let values = array.parse_values(element.column_type.as_str())?;
+    let header =
+        [!values.is_empty() as i32, values.iter().any(Value::is_null) as i32, element.oid as i32];
+    let dimension =
+        (!values.is_empty()).then_some([values.len() as i32, array.first_subscript as i32]);
+    output.extend(
+        header.into_iter().chain(dimension.into_iter().flatten()).flat_map(i32::to_be_bytes),
+    );
+    for value in values {
+        let mut bytes = Vec::new();
+        if !value.is_null() {
+            encode_value(&value, Format::Binary, &mut bytes);
+        }
+        output.extend(if value.is_null() { NULL_LENGTH } else { bytes.len() as i32 }.to_be_bytes());
+        output.extend(bytes);
+    }
+    Ok(())
+}
+
+/// Appends `text`, such as `1 2`, as an array of `int2` whose subscripts start at 0.
+fn encode_vector(text: &str, output: &mut Vec<u8>) -> Result<(), SqlError> {
+    let elements: Result<Vec<i16>, _> = text.split_whitespace().map(str::parse).collect();
+    let elements =
+        elements.map_err(|_| SqlError::Evaluation(format!("'{text:.40}' is not an int2vector")))?;
+    let header = [1, 0, VECTOR_ELEMENT_OID, elements.len() as u32, 0];
+    output.extend(header.into_iter().flat_map(u32::to_be_bytes));
+    for element in elements {
+        output.extend(2_i32.to_be_bytes().into_iter().chain(element.to_be_bytes()));
+    }
+    Ok(())
 }
 
 fn decode_interval(bytes: &mut &[u8]) -> Option<Interval> {

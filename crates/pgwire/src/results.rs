@@ -68,7 +68,7 @@ fn find_extended_type(column: &ResultColumn) -> Option<ExtendedWireType> {
     if column.name == "attrtypoids" && column.extended_type.is_some() {
         return ExtendedWireType::find_by_oid(OID_ARRAY_OID);
     }
-    ExtendedWireType::from_type(column.extended_type?)
+    column.extended_type.map(ExtendedWireType::from_type)
 }
 
 fn get_result_type(column: &ResultColumn) -> ColumnType {

@@ -1,6 +1,6 @@
 //! The rows of `pg_type`.
 
-use crate::extended_types::INTERVAL_OID;
+use crate::extended_types::{INTERVAL_OID, VECTOR_ELEMENT_OID, VECTOR_OID};
 use crate::values::WIRE_TYPES;
 
 pub(super) struct ListedType {
@@ -22,6 +22,14 @@ pub(super) fn list_types() -> impl Iterator<Item = ListedType> {
         length: 16,
         array_oid: 0,
         element_oid: 0,
+    };
+    let vector = ListedType {
+        oid: VECTOR_OID.into(),
+        name: "int2vector".into(),
+        sql_name: "int2vector".into(),
+        length: -1,
+        array_oid: 0,
+        element_oid: VECTOR_ELEMENT_OID.into(),
     };
     let pairs = WIRE_TYPES.into_iter().map(|it| {
         let (oid, array_oid, name, sql_name) =
@@ -45,5 +53,5 @@ pub(super) fn list_types() -> impl Iterator<Item = ListedType> {
             },
         ]
     });
-    pairs.flatten().chain([interval])
+    pairs.flatten().chain([interval, vector])
 }

@@ -281,7 +281,7 @@ impl Session<'_> {
             extended_parameters.into_iter().filter(|(index, _)| types[*index].is_none())
         {
             let written = statement.and_then(|it| ExtendedWireType::find_cast(it.text(), index));
-            extended_types[index] = written.or(ExtendedWireType::from_type(extended_type));
+            extended_types[index] = written.or(Some(ExtendedWireType::from_type(extended_type)));
         }
         if let Some(Command::Cursor(command)) = &command {
             let cursor = if let CursorCommand::Fetch { name, .. } = command {

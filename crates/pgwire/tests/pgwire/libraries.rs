@@ -167,7 +167,7 @@ async fn sqlalchemy_and_pandas_agree_with_postgresql() {
 #[tokio::test]
 #[ignore = "needs the programs that .ci/install-drivers installs"]
 async fn lists_and_intervals_of_python_drivers_agree_with_postgresql() {
-    compare_script("driver_calls.py", "", 88).await;
+    compare_script("driver_calls.py", "", 91).await;
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-"""Binds lists and intervals with psycopg 3, psycopg 2 and asyncpg. The PG* variables name the server."""
+"""Uses lists, intervals and cursors in psycopg 3, psycopg 2 and asyncpg. The PG* variables name the server."""
 
 import asyncio
 import uuid
@@ -12,6 +12,8 @@ import psycopg
 import psycopg2
 import psycopg2.extras
 from report import report_calls
+from sqlalchemy import MetaData
+from sqlalchemy.ext.asyncio import create_async_engine
 
 MARCH = datetime(2026, 3, 1, tzinfo=UTC)
 CONDITIONS: list[tuple[str, Any]] = [
@@ -59,6 +61,23 @@ def query_asyncpg(sql: str, value: Any) -> list[str]:
     return asyncio.run(fetch_ids())
 
 
+def fetch_from_named_cursor(connect: Callable[[], Any]) -> list[Any]:
+    with connect() as connection, connection.cursor("named") as cursor:
+        cursor.execute("SELECT id FROM issues WHERE id > %s ORDER BY id", ["a-1"])
+        return [cursor.fetchmany(1), cursor.fetchall()]
+
+
+async def reflect_with_asyncpg() -> list[Any]:
+    engine, metadata = create_async_engine("postgresql+asyncpg://"), MetaData()
+    async with engine.connect() as connection:
+        await connection.run_sync(metadata.reflect)
+        issues = metadata.tables["issues"]
+        rows = await connection.stream_scalars(issues.select().order_by(issues.c.id))
+        ids = await rows.all()
+    await engine.dispose()
+    return [ids, sorted((it.name, it.columns.keys()) for it in issues.indexes)]
+
+
 psycopg2.extras.register_uuid()
 drivers: dict[str, Callable[[str, Any], list[str]]] = {
     "psycopg": partial(query_psycopg, "%s"),
@@ -73,5 +92,10 @@ report_calls(
         )
         for name, query in drivers.items()
         for condition, value in CONDITIONS
+    }
+    | {
+        "psycopg, named cursor": partial(fetch_from_named_cursor, psycopg.connect),
+        "psycopg2, named cursor": partial(fetch_from_named_cursor, psycopg2.connect),
+        "asyncpg, reflection": lambda: asyncio.run(reflect_with_asyncpg()),
     }
 )

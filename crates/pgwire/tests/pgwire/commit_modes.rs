@@ -142,3 +142,27 @@ async fn remote_mode_needs_no_retry_and_refuses_a_write_inside_begin() {
     assert_eq!(ada.execute(TAKE_ISSUE, &[&"ada"]).await.unwrap(), 0);
     block_in_place(|| drop(cluster));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn locking_query_keeps_the_reads_of_a_claim_and_runs_in_the_other_modes() {
+    let cluster = start_remote();
+    let servers = [serve_new_clone(&cluster), serve_new_clone(&cluster)];
+    let (ada, bob) = (servers[0].connect().await, servers[1].connect().await);
+    let query = "BEGIN; SELECT owner FROM issues WHERE id = 1 FOR UPDATE";
+    let steps = [
+        ("SET commit_mode = sync", ""),
+        (query, "NULL"),
+        ("UPDATE issues SET owner = 'ada' WHERE id = 1; COMMIT", ""),
+    ];
+    assert_steps(&ada, &steps).await;
+    let steps = [
+        ("SET commit_mode = claim", ""),
+        (query, "NULL"),
+        ("UPDATE issues SET owner = 'bob' WHERE id = 3; COMMIT", "40001"),
+        ("SET commit_mode = remote", ""),
+        (&TAKE_ISSUE.replace("$1", "'bob'").replace("NULL", "NULL FOR UPDATE SKIP LOCKED"), "2"),
+        ("SELECT owner FROM issues", "ada, bob, NULL"),
+    ];
+    assert_steps(&bob, &steps).await;
+    block_in_place(|| drop(cluster));
+}

@@ -484,6 +484,8 @@ impl Repository {
     }
 
     /// Turns a lazy clone into a full one. What it reads does not change, but a stopped merge is forgotten.
+    /// If the remote no longer has the rows of a branch, that keeps its commits as in [`Self::repair`], and
+    /// the error names it.
     #[doc(hidden)]
     pub fn fetch_complete(&self) -> Result<SyncReport> {
         maintenance::complete_clone(&self.storage, &self.connections)

@@ -8,7 +8,7 @@ use anabranch_mirror::VersionRange;
 use super::repair::restore_branches;
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneLock, CloneStorage};
-use crate::{ErrorCode, Result, SyncReport};
+use crate::{Error, ErrorCode, Result, SyncReport};
 
 /// Implements [`crate::Repository::fetch_complete`].
 pub(crate) fn complete_clone(
@@ -31,14 +31,20 @@ pub(crate) fn complete_clone(
 
     let lock = CloneLock::acquire(storage)?;
     let mut state = lock.load_state()?;
+    let mut failure = None;
     if std::mem::take(&mut state.mode.is_lazy) {
         let stores = lock.stores.get_current_view().with_lazy_source(None);
-        let (mut update, failure) = restore_branches(storage, connections, &lock, &stores, &state)?;
-        // A branch without rows would lose those that the cache has, so the clone stays lazy.
-        failure.map_or(Ok(()), Err)?;
+        let mut update;
+        (update, failure) = restore_branches(storage, connections, &lock, &stores, &state)?;
+        // A branch without rows keeps only its commits.
+        if let Some(cause) = failure.as_ref().filter(|_| update.get_working_set().is_dirty()) {
+            let hint = "run `anabranch commit`, then repeat the command";
+            return Err(Error::refuse_with_hint(cause.get_code(), cause.to_string(), hint));
+        }
         update.save()?;
     }
     source.get_cache().clear()?;
+    failure.map_or(Ok(()), Err)?;
     let bytes_received = connections.get_bytes_received() - received_bytes;
     Ok(SyncReport { bytes_received, ..SyncReport::default() })
 }

@@ -11,6 +11,7 @@ use anabranch_store::{ChunkHash, ChunkStore};
 use anabranch_table::Snapshot;
 use anabranch_tree::VisitTrees;
 
+use super::verify::require_no_violation;
 use crate::connections::ConnectionCache;
 use crate::pending::list_pending_commits;
 use crate::status::get_status;
@@ -52,11 +53,17 @@ pub(super) fn verify_lazy_clone(stores: &Stores, state: CloneState) -> Result<Ve
         row_count += trees.rows.len();
         trees.indexes.values().chain([&trees.rows]).try_for_each(|tree| tree.validate(nodes))?;
     }
+    // The parents of local rows may have to be fetched.
+    let workspace = Workspace::load(stores.clone(), state)?;
+    let rows = workspace.get_snapshot()?;
+    let mut synced_rows = rows.clone();
+    synced_rows.tables.retain(|table, _| !local_rows.tables.contains_key(table));
+    require_no_violation(stores.get_nodes(), &synced_rows, &rows)?;
     Ok(VerifyReport {
         chunk_count: report.chunk_count,
         byte_count: report.byte_count,
         row_count,
-        root_hash: get_status(&Workspace::load(stores.clone(), state)?)?.root_hash,
+        root_hash: get_status(&workspace)?.root_hash,
         is_repaired: false,
         is_partial: true,
     })

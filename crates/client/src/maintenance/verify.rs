@@ -3,7 +3,8 @@
 use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
 use anabranch_store::StateFile;
-use anabranch_table::RootHash;
+use anabranch_table::{RootHash, Snapshot};
+use anabranch_tree::NodeStore;
 
 use crate::sql::find_first_violation;
 use crate::storage::{
@@ -84,13 +85,7 @@ pub(super) fn verify_stores(stores: &Stores, state_file: &StateFile) -> Result<V
     unchecked
         .tables
         .retain(|id, _| snapshot.schema.get_table(*id).is_none_or(|table| table.checks.is_empty()));
-    if let Some(violation) = find_first_violation(nodes, &unchecked, &snapshot)? {
-        return Err(Error::refuse_with_hint(
-            ErrorCode::Corrupt,
-            format!("the stored rows are invalid: {violation}"),
-            "correct the row with `anabranch sql`, or replace the constraint in a migration",
-        ));
-    }
+    require_no_violation(nodes, &unchecked, &snapshot)?;
     Ok(VerifyReport {
         chunk_count,
         byte_count,
@@ -99,4 +94,20 @@ pub(super) fn verify_stores(stores: &Stores, state_file: &StateFile) -> Result<V
         is_repaired: false,
         is_partial: false,
     })
+}
+
+/// Fails if a row that differs from `checked` to `rows` violates a constraint.
+pub(super) fn require_no_violation(
+    nodes: &NodeStore,
+    checked: &Snapshot,
+    rows: &Snapshot,
+) -> Result<()> {
+    if let Some(violation) = find_first_violation(nodes, checked, rows)? {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::Corrupt,
+            format!("the stored rows are invalid: {violation}"),
+            "correct the row with `anabranch sql`, or replace the constraint in a migration",
+        ));
+    }
+    Ok(())
 }

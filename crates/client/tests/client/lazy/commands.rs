@@ -4,13 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{
-    CloneRequest, ErrorCode, MigrationSource, Options, PushOptions, Repository, TransactionStatus,
+    CloneRequest, ErrorCode, MigrationSource, Options, PushOptions, Repository, Side,
+    TransactionStatus,
 };
 use anabranch_protocol::RemoteError;
+use anabranch_server::{Limits, back_up_database};
 
 use super::{MIGRATIONS, create_lazy_clone, format_rows, remove_cache, start_remote};
+use crate::backups::restore_backup;
 use crate::support::{
-    Remote, SWITCH, TestClone, assert_converged, assert_fails, measure_directory,
+    Remote, SWITCH, TestClone, assert_converged, assert_fails, measure_directory, start_node,
 };
 
 const SCAN: &str = "SELECT count(*), sum(length(body)), sum(view_count) FROM issues";
@@ -242,4 +245,71 @@ fn operation_that_discards_a_failed_fetch_neither_writes_nor_succeeds() {
         assert_fails(result, ErrorCode::NotCached);
         assert_eq!(clone.query("SELECT count(*) FROM leases"), "0");
     }
+}
+
+#[test]
+fn unpushed_work_reaches_a_remote_that_a_restore_has_rolled_back() {
+    let mut remote = start_remote(6000);
+    back_up_database(&remote.cluster.create_client("tracker"), &remote.get_path("backup"), &|_| {})
+        .unwrap();
+    let writer = remote.create_clone("writer");
+    for id in 1..100 {
+        writer.commit_sql(&format!("UPDATE issues SET title = 'lost' WHERE id = {id}"));
+        writer.sync();
+    }
+    let mut clone = create_lazy_clone(&remote, "agent");
+    clone.commit_sql("UPDATE issues SET view_count = view_count + 1 WHERE id = 2000");
+    clone.run_sql("UPDATE issues SET view_count = view_count + 2 WHERE id = 4000");
+    remove_cache(&clone);
+    restore_backup(&mut remote, &mut [&mut clone]);
+
+    assert_fails(clone.try_sync(), ErrorCode::HistoryMismatch);
+    assert!(clone.fetch_complete().unwrap_err().get_hint().unwrap().contains("anabranch commit"));
+    clone.commit("edit").unwrap().unwrap();
+    assert!(clone.fetch_complete().unwrap_err().get_hint().unwrap().contains("push --recover"));
+    clone.push(PushOptions { recovers_lost_commits: true, ..PushOptions::default() }).unwrap();
+    clone.sync();
+    let sql = "SELECT id, view_count FROM issues WHERE view_count > 0 OR title = 'lost'";
+    assert_eq!([clone.query(sql), remote.create_clone("fresh").query(sql)], ["2000|1, 4000|2"; 2]);
+}
+
+#[test]
+fn statement_on_an_expired_root_fails_until_a_sync_which_delivers_all_work() {
+    let limits = Limits { cache_mib: 64, root_rebuild_commit_count: 0, ..Limits::default() };
+    let remote = Remote::start_on(start_node(limits), &MIGRATIONS, &format_rows(12_000));
+    let writer = remote.create_clone("writer");
+    // The log keeps the trees of the first commit, which is a bulk write.
+    writer.commit_sql("UPDATE issues SET title = 'first' WHERE id % 10 = 0");
+    writer.sync();
+    let [idle, bulk, conflicting] =
+        ["idle", "bulk", "conflicting"].map(|it| create_lazy_clone(&remote, it));
+    bulk.run_sql("UPDATE issues SET view_count = view_count + 1");
+    conflicting.commit_sql("UPDATE issues SET title = 'ours' WHERE id = 500");
+    writer.commit_sql("UPDATE issues SET title = 'theirs' WHERE id % 10 = 0");
+    writer.sync();
+    let open_expired_clone = |clone: &TestClone| {
+        remove_cache(clone);
+        remote.cluster.expire_roots();
+        remote.wrap(Repository::open(clone.get_directory(), remote.get_options()).unwrap())
+    };
+
+    let idle = open_expired_clone(&idle);
+    let error = idle.connect_sql().unwrap().query(SCAN, &[]).unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::RootExpired, "{error}");
+    assert!(error.get_hint().unwrap().contains("anabranch sync"));
+    idle.sync();
+    assert_eq!(idle.query(SCAN), writer.query(SCAN));
+
+    open_expired_clone(&bulk).commit("bulk").unwrap().unwrap();
+    open_expired_clone(&bulk).sync();
+    assert_fails(open_expired_clone(&conflicting).try_sync(), ErrorCode::Conflict);
+    open_expired_clone(&conflicting).resolve(Side::Ours, None, &[]).unwrap();
+    open_expired_clone(&conflicting).sync();
+    writer.sync();
+    assert_eq!(
+        writer.query(
+            "SELECT sum(view_count), sum(title = 'ours'), sum(title = 'theirs') FROM issues"
+        ),
+        "12000|1|1199"
+    );
 }

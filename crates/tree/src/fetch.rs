@@ -34,7 +34,7 @@ pub trait PathFetcher: Send + Sync {
     fn fetch_paths(&self, queries: &[PathQuery]) -> Result<(), StoreError>;
 }
 
-/// What a scan wants after its next entry.
+/// What a scan reads after its next entry.
 pub(crate) struct ReadAhead<'a> {
     pub direction: Direction,
     /// The number of nodes that the scan has read.
@@ -177,7 +177,9 @@ impl Tree {
         read_ahead: &ReadAhead,
     ) -> Result<()> {
         let target = start_key.map(|key| PathTarget::Key(Bytes::copy_from_slice(key)));
-        self.fetch_path(nodes, target.unwrap_or(read_ahead.get_first_target()), Some(read_ahead))
+        // A scan from a key without an end usually reads only the next entry.
+        let extension = Some(read_ahead).filter(|it| start_key.is_none() || it.end_key.is_some());
+        self.fetch_path(nodes, target.unwrap_or(read_ahead.get_first_target()), extension)
     }
 
     /// Fetches the absent nodes of the paths to `keys`, in one request for up to 1,024 paths.

@@ -5,6 +5,7 @@ mod compatibility;
 mod concurrency;
 mod forwarding;
 mod irreproducible;
+mod lazy;
 mod maintenance;
 mod manual;
 mod output;

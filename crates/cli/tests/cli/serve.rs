@@ -153,3 +153,23 @@ async fn read_only_follower_shows_new_commits_and_refuses_every_write() {
     assert_eq!(viewer.run_json(&["status"]), status);
     sandbox.init_clone("alone", "SELECT 1").expect_error(&["serve", "--follow"], "usage");
 }
+
+#[tokio::test]
+async fn serve_fetches_the_rows_of_a_lazy_clone_and_outlasts_its_completion() {
+    let sandbox = Sandbox::with_cluster(1);
+    let agent = crate::lazy::create_lazy_clone(&sandbox);
+    let server = ServeProcess::start(&agent);
+    let (client, _connection) = server.connect().await;
+    for (id, expected_sum) in [(5000_i64, 1_i64), (15_000, 2)] {
+        let increment = "UPDATE t SET count = count + 1 WHERE id = $1";
+        assert_eq!(client.execute(increment, &[&id]).await.unwrap(), 1);
+        for call in ["SELECT anabranch_commit('Count')", "SELECT anabranch_sync()"] {
+            client.batch_execute(call).await.unwrap();
+        }
+        let row = client.query_one("SELECT sum(count), count(*) FROM t", &[]).await.unwrap();
+        assert_eq!((row.get(0), row.get(1)), (expected_sum, 20_000_i64));
+        agent.run_json(&["fetch", "--complete"]);
+    }
+    assert_eq!(agent.run_json(&["verify"])["row_count"], 20_000);
+    assert_eq!(sandbox.create_clone("fresh").query_cell("SELECT sum(count) FROM t"), 2);
+}

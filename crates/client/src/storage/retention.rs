@@ -159,6 +159,10 @@ impl Workspace {
         }) {
             self.read_log_inputs()?;
         }
+        // `status` compares the stashed changes with the head, also without the remote.
+        if self.get_working_set().stashed.is_some() {
+            crate::status::build_status(self, ())?;
+        }
         let saved = saved.filter(|it| {
             it.state.branch.head == state.head && it.get_clean_branch().get_tip() == clean.get_tip()
         });

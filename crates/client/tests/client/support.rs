@@ -96,6 +96,8 @@ pub struct Remote {
     pub migrations: Vec<MigrationFile>,
     /// Whether new clones share one store.
     pub shares_store: bool,
+    /// The kind of new clones. By default that of [`CLONE_KIND`].
+    pub clone_kind: CloneKind,
 }
 
 impl Remote {
@@ -132,6 +134,7 @@ impl Remote {
             directory,
             migrations: create_migrations(migrations),
             shares_store: false,
+            clone_kind: CLONE_KIND.get(),
         };
         let founder = remote.init("founder");
         founder.migrate_to(1);
@@ -219,11 +222,11 @@ impl Remote {
         let store_directory = self.get_store_directory();
         let request = CloneRequest { store_directory: store_directory.as_deref(), ..request };
         let (path, mut options) = (self.get_path(name), self.get_options());
-        let request = match CLONE_KIND.get() != CloneKind::Full || request.is_lazy {
+        let request = match self.clone_kind != CloneKind::Full || request.is_lazy {
             true => CloneRequest { is_lazy: true, store_directory: None, ..request },
             false => request,
         };
-        if CLONE_KIND.get() == CloneKind::Uncached {
+        if self.clone_kind == CloneKind::Uncached {
             options.cache_size = 0;
             options.reply_filter = Some(std::sync::Arc::new(|chunks, is_required| {
                 chunks.truncate(is_required.into());

@@ -189,15 +189,19 @@ impl Sides<'_> {
 fn find_pulled_position(merge: &ConflictedMerge) -> Result<u64> {
     let Some(incoming) = merge.incoming_branch else { return Ok(0) };
     let (nodes, branch) = (merge.history.get_nodes(), merge.branch);
-    let first_index =
-        branch.find_first_held_index(nodes)?.max(incoming.find_first_held_index(nodes)?);
-    let (mut low, mut high, mut position) =
-        (first_index - 1, branch.tip.index.min(incoming.tip.index) + 1, 0);
+    let (mut low, mut high, mut position) = (0, branch.tip.index.min(incoming.tip.index) + 1, 0);
+    // That entry is usually near the end, and a lazy clone fetches each older one that is read.
+    let mut distance = 1_u64;
     while low < high {
-        let index = low.midpoint(high);
-        match (branch.find_entry_end(nodes, index)?, incoming.find_entry_end(nodes, index)?) {
-            (Some(end), Some(other)) if end == other => (low, position) = (index + 1, end.1),
-            _ => high = index,
+        let index = low.midpoint(high).max(high.saturating_sub(distance));
+        distance = distance.saturating_mul(2);
+        match [branch, incoming].map(|log| log.find_entry_end(nodes, index)) {
+            [Err(crate::HistoryError::EntryNotHeld(_)), _]
+            | [_, Err(crate::HistoryError::EntryNotHeld(_))] => low = index + 1,
+            [end, other] => match (end?, other?) {
+                (Some(end), Some(other)) if end == other => (low, position) = (index + 1, end.1),
+                _ => high = index,
+            },
         }
     }
     Ok(position)

@@ -57,8 +57,8 @@ impl Output {
     #[track_caller]
     pub fn expect_error(&self, expected_code: &str) -> String {
         let codes = ["usage", "conflict", "schema_version", "unavailable", "in_doubt"];
-        let expected_status =
-            codes.iter().position(|code| *code == expected_code).map_or(1, |n| n + 2);
+        let class = if expected_code == "not_cached" { "unavailable" } else { expected_code };
+        let expected_status = codes.iter().position(|code| *code == class).map_or(1, |n| n + 2);
         let error = &self.parse_json()["error"];
         assert_eq!(error["code"], expected_code, "{self:#?}");
         assert_eq!(self.status.code(), Some(expected_status as i32), "{self:#?}");

@@ -91,7 +91,10 @@ impl Scenario<'_> {
         // Only a clone whose creation was interrupted may need the remote to be readable.
         if expected.before.is_some() || result.is_ok() {
             let victim = host.open_clone(VICTIM)?;
-            victim.get_status()?;
+            // The root hash of a lazy clone's work needs chunks that only its cache has.
+            if !victim.get_status_without_root()?.is_lazy {
+                victim.get_status()?;
+            }
             assert_eq!(victim.get_bytes_received(), 0, "the clone had to repair itself");
         }
         let contents = host.read_contents(VICTIM)?;

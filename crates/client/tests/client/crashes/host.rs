@@ -8,7 +8,7 @@ use anabranch_client::{
 };
 use anabranch_store::SimulatedFileSystem;
 
-use crate::support::{Remote, TestClone, format_rows};
+use crate::support::{CloneKind, Remote, TestClone, format_rows};
 
 /// The clone that the fault hits.
 pub const VICTIM: &str = "/victim";
@@ -112,8 +112,9 @@ impl<'a> Host<'a> {
     }
 
     pub fn create_clone(&self, directory: &str) -> Result<TestClone> {
-        let request =
-            CloneRequest { store_directory: self.get_store_directory(), ..CloneRequest::default() };
+        let (store_directory, is_lazy) =
+            (self.get_store_directory(), self.remote.clone_kind != CloneKind::Full);
+        let request = CloneRequest { store_directory, is_lazy, ..CloneRequest::default() };
         Repository::clone_from(&self.get_url(), Path::new(directory), request, self.get_options())
             .map(|repository| self.remote.wrap(repository))
     }

@@ -5,6 +5,7 @@ mod costs;
 mod host;
 mod identity;
 mod interleavings;
+mod lazy_clones;
 mod missed_history;
 mod pauses;
 mod push_marks;

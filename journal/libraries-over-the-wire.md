@@ -46,4 +46,8 @@ a program, and leave its prepared statements with old types. Closing it at the f
 
 ## Left out
 
-`prisma db pull`, zones other than UTC, `DISTINCT ON`, `COPY` and automatic keys are refused.
+Zones other than UTC, `DISTINCT ON`, `COPY` and automatic keys are refused.
+
+Two clients check the types of catalog columns. SQLAlchemy on asyncpg needs `pg_index.indoption` as an `int2vector`, and the schema
+engine of `prisma db pull` panics unless `contype` is a `"char"`. A type of that name in the type checker would need rules for every
+comparison with TEXT. Both encode alike, so only the row description names it, for three columns of `pg_constraint`.

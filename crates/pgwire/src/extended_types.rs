@@ -7,6 +7,7 @@ use bytes::Buf;
 use crate::error::{Result, WireError, sqlstate};
 use crate::values::{Format, WIRE_TYPES, WireType, encode_value};
 
+pub(crate) const CHAR_OID: u32 = 18;
 pub(crate) const INTERVAL_OID: u32 = 1186;
 pub(crate) const OID_ARRAY_OID: u32 = 1028;
 pub(crate) const VECTOR_OID: u32 = 22;

@@ -15,7 +15,7 @@ use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDe
 
 use crate::command::Command;
 use crate::error::{Result, WireError, sqlstate};
-use crate::extended_types::{ExtendedWireType, OID_ARRAY_OID};
+use crate::extended_types::{CHAR_OID, ExtendedWireType, OID_ARRAY_OID};
 use crate::transport::write_message;
 use crate::values::{Format, WireType, convert_value, encode_value};
 
@@ -51,8 +51,11 @@ impl ResultShape {
         let describe = |(column, format): (&ResultColumn, Format)| {
             let wire_type = WireType::from_column_type(get_result_type(column));
             let name = simplify_column_name(&column.name, &self.text).to_owned();
-            let (oid, length) = find_extended_type(column)
-                .map_or((wire_type.oid, wire_type.length), |it| (it.get_oid(), -1));
+            let (oid, length) = match find_extended_type(column) {
+                Some(extended_type) => (extended_type.get_oid(), -1),
+                None if is_constraint_code(column, &self.text) => (CHAR_OID, 1),
+                None => (wire_type.oid, wire_type.length),
+            };
             FieldDescription::new(name, 0, 0, oid, length, -1, format as i16)
         };
         RowDescription::new(self.columns.iter().zip(self.list_formats()).map(describe).collect())
@@ -69,6 +72,22 @@ fn find_extended_type(column: &ResultColumn) -> Option<ExtendedWireType> {
         return ExtendedWireType::find_by_oid(OID_ARRAY_OID);
     }
     column.extended_type.map(ExtendedWireType::from_type)
+}
+
+/// Returns whether the query `text` selects `column` from a column of `pg_constraint` of the type `"char"`.
+/// That type is encoded like TEXT, but Prisma accepts no other for them.
+fn is_constraint_code(column: &ResultColumn, text: &str) -> bool {
+    const CODE_COLUMNS: [&str; 3] = ["contype", "confdeltype", "confupdtype"];
+    if column.column_type != Some(ColumnType::Text) || !text.contains("pg_constraint") {
+        return false;
+    }
+    let tokens = tokenize(text).unwrap_or_default();
+    CODE_COLUMNS.contains(&column.name.as_str())
+        || tokens.windows(3).any(|it| {
+            it[0].is_any_keyword(&CODE_COLUMNS)
+                && it[1].is_keyword("AS")
+                && it[2].text == column.name
+        })
 }
 
 fn get_result_type(column: &ResultColumn) -> ColumnType {

@@ -104,7 +104,7 @@ fn parse_target<'a>(
     mut operand: Expression<'a>,
 ) -> Result<ControlFlow<Expression<'a>, (Expression<'a>, TypeName)>> {
     parser.accept("pg_catalog .");
-    if let Some(function) = parser.accept_any(&["regclass", "regtype"]) {
+    if let Some(function) = parser.accept_any(&["regclass", "regproc", "regtype"]) {
         return Ok(ControlFlow::Break(Expression::from_call(function.into(), vec![operand])));
     }
     if parser.accept(INTERVAL_TYPE) {

@@ -17,7 +17,7 @@ type CatalogFunction = fn(&Catalog, &Value, &Value) -> Result<Value, SqlError>;
 /// The catalogs by whose OIDs tools look up comments.
 const CATALOG_OIDS: [(&str, i64); 2] = [("pg_class", 1259), ("pg_constraint", 2606)];
 
-const CATALOG_FUNCTIONS: [(&str, CatalogFunction); 15] = [
+const CATALOG_FUNCTIONS: [(&str, CatalogFunction); 16] = [
     ("format_type", format_type),
     ("regtype", |catalog, value, other| match value {
         Value::Text(name) => find_type_oid(name)
@@ -27,6 +27,7 @@ const CATALOG_FUNCTIONS: [(&str, CatalogFunction); 15] = [
     }),
     ("to_regtype", |_, name, _| Ok(find_type_oid(&name.to_string()).into())),
     ("regclass", convert_regclass),
+    ("regproc", |_, name, _| Ok(name.clone())),
     ("to_regclass", |catalog, name, _| {
         Ok(find_oid(catalog, name).map(|_| name.to_string()).into())
     }),
@@ -67,6 +68,7 @@ pub(super) fn define_functions(source: &CatalogSource) -> Vec<ExternalFunction> 
         (
             &[
                 "pg_get_serial_sequence",
+                "pg_get_functiondef",
                 "obj_description",
                 "col_description",
                 "pg_advisory_unlock_all",

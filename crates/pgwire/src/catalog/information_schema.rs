@@ -1,12 +1,13 @@
 //! The tables of `information_schema`.
 
 use anabranch_sql::ExternalTable;
+use anabranch_table::ColumnType;
 
 use super::builder::CatalogSource;
 use super::objects::RelationKind::{Index, Table, View};
 use super::objects::{Catalog, Constraint};
 
-pub(super) fn define_tables(source: &CatalogSource) -> [ExternalTable; 6] {
+pub(super) fn define_tables(source: &CatalogSource) -> [ExternalTable; 7] {
     let database = &source.get_identity().database;
     let schemata = source
         .define_table("information_schema.schemata", |_| vec!["pg_catalog", "public"])
@@ -41,7 +42,18 @@ pub(super) fn define_tables(source: &CatalogSource) -> [ExternalTable; 6] {
         .add_column("is_nullable", |column| if column.is_nullable { "YES" } else { "NO" })
         .add_column("data_type", |column| column.wire_type.sql_name)
         .add_column("udt_name", |column| column.wire_type.name)
-        .add_constants("character_maximum_length numeric_precision numeric_scale", None::<i64>)
+        .add_constants("udt_schema", "pg_catalog")
+        .add_constants("character_maximum_length", None::<i64>)
+        .add_column("numeric_precision", |column| get_bit_count(column.wire_type.column_type))
+        .add_column("numeric_precision_radix", |column| {
+            get_bit_count(column.wire_type.column_type).map(|_| 2)
+        })
+        .add_column("numeric_scale", |column| {
+            (column.wire_type.column_type == ColumnType::Integer).then_some(0)
+        })
+        .add_column("datetime_precision", |column| {
+            (column.wire_type.column_type == ColumnType::Timestamp).then_some(6)
+        })
         .add_constants("is_identity", "NO");
     let constraints = source
         .define_table("information_schema.table_constraints", |catalog| catalog.constraints.clone())
@@ -58,7 +70,12 @@ pub(super) fn define_tables(source: &CatalogSource) -> [ExternalTable; 6] {
         .add_column("table_name", |(constraint, _)| constraint.table.name.clone())
         .add_column("column_name", |(constraint, index)| constraint.column_names[*index].clone())
         .add_column("ordinal_position", |(_, index)| *index as i64 + 1);
+    let sequences = source
+        .define_table("information_schema.sequences", |_| Vec::<()>::new())
+        .add_constants("sequence_schema sequence_name cycle_option", "")
+        .add_constants("start_value minimum_value maximum_value increment", "");
     [
+        sequences.build(),
         schemata.build(),
         tables.build(),
         views.build(),
@@ -66,6 +83,15 @@ pub(super) fn define_tables(source: &CatalogSource) -> [ExternalTable; 6] {
         constraints.build(),
         key_columns.build(),
     ]
+}
+
+/// Returns the binary precision of a numeric type.
+fn get_bit_count(column_type: ColumnType) -> Option<i64> {
+    match column_type {
+        ColumnType::Integer => Some(i64::BITS.into()),
+        ColumnType::Real => Some(f64::MANTISSA_DIGITS.into()),
+        _ => None,
+    }
 }
 
 /// Returns each constraint once for each index into its columns.

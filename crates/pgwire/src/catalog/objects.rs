@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anabranch_sql::{describe_views, quote_identifier, strip_marker, tokenize};
-use anabranch_table::{ChainHash, ColumnId, ColumnType, ForeignKey, Schema, TableId, TableSchema};
+use anabranch_table::{
+    ChainHash, ColumnId, ColumnType, ForeignKey, ForeignKeyAction, Schema, TableId, TableSchema,
+};
 use itertools::Itertools;
 
 use crate::values::WireType;
@@ -70,6 +72,9 @@ pub(super) struct Constraint {
     /// The [numbers](Attribute::number) of the columns, and of those that a foreign key refers to.
     pub column_numbers: Vec<i64>,
     pub parent_column_numbers: Vec<i64>,
+    /// The actions of a foreign key.
+    pub on_update: Option<ForeignKeyAction>,
+    pub on_delete: Option<ForeignKeyAction>,
 }
 
 #[derive(Default)]
@@ -197,6 +202,8 @@ impl Catalog {
             self.constraints.push(Constraint {
                 parent_oid: parent.oid,
                 parent_column_numbers,
+                on_update: Some(key.on_update),
+                on_delete: Some(key.on_delete),
                 ..constraint
             });
         }
@@ -265,6 +272,8 @@ impl Catalog {
             column_names,
             index_oid: 0,
             parent_oid: 0,
+            on_update: None,
+            on_delete: None,
         }
     }
 }

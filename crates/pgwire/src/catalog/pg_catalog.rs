@@ -2,7 +2,7 @@
 
 use anabranch_sql::ExtendedType::{Array, Vector};
 use anabranch_sql::ExternalTable;
-use anabranch_table::ColumnType;
+use anabranch_table::{ColumnType, ForeignKeyAction};
 use itertools::Itertools;
 
 use super::Identity;
@@ -16,17 +16,21 @@ const PUBLIC_NAMESPACE_OID: i64 = 2200;
 const OWNER_OID: i64 = 10;
 const HEAP_OID: i64 = 2;
 const BTREE_OID: i64 = 403;
+const RECORD_OID: i64 = 2249;
 const UTF8_ENCODING: i64 = 6;
 
 const NULL: Option<&str> = None;
 
 /// The catalogs of what Anabranch lacks, each with its columns of integers, texts and booleans.
-const EMPTY_TABLES: [(&str, &str, &str, &str); 8] = [
+const EMPTY_TABLES: [(&str, &str, &str, &str); 11] = [
     ("pg_collation", "oid collnamespace", "collname", ""),
     ("pg_description", "objoid classoid objsubid", "description", ""),
     ("pg_enum", "oid enumtypid enumsortorder", "enumlabel", ""),
+    ("pg_extension", "oid extnamespace", "extname extversion", "extrelocatable"),
     ("pg_inherits", "inhrelid inhparent inhseqno", "", ""),
+    ("pg_language", "oid", "lanname", ""),
     ("pg_opclass", "oid", "opcname", "opcdefault"),
+    ("pg_proc", "oid pronamespace prolang", "proname prosrc", ""),
     ("pg_range", "rngtypid rngsubtype rngmultitypid", "", ""),
     ("pg_sequence", "seqrelid seqstart seqincrement seqmin seqmax seqcache", "", "seqcycle"),
     ("pg_tablespace", "oid", "spcname", ""),
@@ -61,9 +65,11 @@ fn define_schema_tables(source: &CatalogSource) -> [ExternalTable; 5] {
         .add_constants("relowner", OWNER_OID)
         .add_constants("reloftype reltablespace reltoastrelid", 0)
         .add_constants("relhasrules relrowsecurity relforcerowsecurity relispartition", false)
+        .add_constants("relhassubclass", false)
         .add_constants("relpersistence", "p")
         .add_constants("relreplident", "d")
-        .add_constants("reltype", 0)
+        // Prisma reads the columns of relations that have a row type.
+        .add_column("reltype", |relation| if relation.kind == Index { 0 } else { RECORD_OID })
         .add_constants("reloptions", NULL)
         .set_extended_type(Array(ColumnType::Text));
     let attributes = source
@@ -94,7 +100,7 @@ fn define_schema_tables(source: &CatalogSource) -> [ExternalTable; 5] {
         .add_column("indisprimary", |index| index.is_primary)
         .add_column("indisunique", |index| index.is_unique)
         .add_constants("indisvalid indimmediate", true)
-        .add_constants("indisclustered indisreplident indnullsnotdistinct", false)
+        .add_constants("indisclustered indisexclusion indisreplident indnullsnotdistinct", false)
         .add_column("indkey", |index| index.column_numbers.iter().join(" "))
         .set_extended_type(Vector)
         .add_column("indoption", |index| index.column_numbers.iter().map(|_| 0).join(" "))
@@ -114,10 +120,23 @@ fn define_schema_tables(source: &CatalogSource) -> [ExternalTable; 5] {
         .set_extended_type(Array(ColumnType::Integer))
         .add_column("confkey", |constraint| format_numbers(&constraint.parent_column_numbers))
         .set_extended_type(Array(ColumnType::Integer))
+        .add_column("confupdtype", |constraint| get_action_code(constraint.on_update))
+        .add_column("confdeltype", |constraint| get_action_code(constraint.on_delete))
         .add_constants("connamespace", PUBLIC_NAMESPACE_OID)
         .add_constants("conparentid", 0)
         .add_constants("condeferrable condeferred", false);
     [classes.build(), attributes.build(), defaults.build(), indexes.build(), constraints.build()]
+}
+
+fn get_action_code(action: Option<ForeignKeyAction>) -> &'static str {
+    match action {
+        None => " ",
+        Some(ForeignKeyAction::NoAction) => "a",
+        Some(ForeignKeyAction::Restrict) => "r",
+        Some(ForeignKeyAction::Cascade) => "c",
+        Some(ForeignKeyAction::SetNull) => "n",
+        Some(ForeignKeyAction::SetDefault) => "d",
+    }
 }
 
 fn format_numbers(numbers: &[i64]) -> Option<String> {
@@ -155,6 +174,9 @@ fn define_fixed_tables(source: &CatalogSource) -> [ExternalTable; 4] {
         .add_column("typlen", |listed| listed.length)
         .add_column("typarray", |listed| listed.array_oid)
         .add_column("typelem", |listed| listed.element_oid)
+        .add_column("typinput", |listed| {
+            if listed.element_oid == 0 { format!("{}in", listed.name) } else { "array_in".into() }
+        })
         .add_constants("typnamespace", CATALOG_NAMESPACE_OID)
         .add_constants("typtype", "b")
         .add_constants("typdelim", ",")

@@ -179,8 +179,8 @@ async fn django_agrees_with_postgresql() {
 #[tokio::test]
 #[ignore = "needs the programs that .ci/install-drivers installs"]
 async fn prisma_agrees_with_postgresql() {
-    compare_script("prisma_calls.cjs", "engine", 23).await;
-    compare_script("prisma_calls.cjs", "adapter", 23).await;
+    compare_script("prisma_calls.cjs", "engine", 24).await;
+    compare_script("prisma_calls.cjs", "adapter", 24).await;
 }
 
 #[tokio::test]

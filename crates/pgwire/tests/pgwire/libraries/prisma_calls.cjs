@@ -8,7 +8,11 @@ const { PGUSER, PGPASSWORD, PGHOST, PGPORT, PGDATABASE } = process.env;
 process.env.DATABASE_URL = `postgresql://${PGUSER}:${encodeURIComponent(PGPASSWORD)}@localhost:${PGPORT}/${PGDATABASE}?host=${PGHOST}`;
 process.env.CHECKPOINT_DISABLE = '1';
 copyFileSync(`${__dirname}/schema.prisma`, 'schema.prisma');
-execFileSync('node', [require.resolve('prisma/build/index.js'), 'generate', '--schema', 'schema.prisma']);
+const runPrisma = (...options) =>
+  execFileSync('node', [require.resolve('prisma/build/index.js'), ...options, '--schema', 'schema.prisma'], {
+    stdio: 'pipe',
+  }).toString();
+runPrisma('generate');
 const { PrismaClient, Prisma } = require(`${process.cwd()}/client`);
 const { PrismaPg } = require('@prisma/adapter-pg');
 
@@ -19,6 +23,7 @@ const march = new Date('2026-03-01T00:00:00Z');
 const selectIds = async (where, options) => (await issues.findMany({ where, orderBy, ...options })).map((it) => it.id);
 
 reportCalls({
+  'db pull': () => runPrisma('db', 'pull', '--print', '--force'),
   findMany: () => issues.findMany({ orderBy }),
   findUnique: () =>
     Promise.all([issues.findUnique({ where: { id: 'a-1' } }), users.findUnique({ where: { email: 'absent' } })]),

@@ -277,13 +277,17 @@ fn find_free_addresses(count: usize) -> Result<Vec<String>> {
 
 /// Returns a free loopback address below the ephemeral range, so that no outgoing connection
 /// takes the port while its node is down. On some hosts that range starts at 16384.
+/// `FLEET_PORTS=FIRST..END` replaces the ports to choose from.
 fn find_free_address() -> Result<String> {
-    const PORT_COUNT: u32 = 3000;
     static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
-    let first_offset = std::process::id() % PORT_COUNT * 997;
-    (0..PORT_COUNT)
-        .map(|_| (first_offset + ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed)) % PORT_COUNT)
-        .map(|offset| format!("127.0.0.1:{}", 7000 + offset))
+    let ports = std::env::var("FLEET_PORTS").unwrap_or("7000..10000".into());
+    let (first, end) = ports.split_once("..").context("FLEET_PORTS must be FIRST..END")?;
+    let first_port: u32 = first.parse()?;
+    let port_count = end.parse::<u32>()?.saturating_sub(first_port).max(1);
+    let first_offset = std::process::id() % port_count * 997;
+    (0..port_count)
+        .map(|_| (first_offset + ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed)) % port_count)
+        .map(|offset| format!("127.0.0.1:{}", first_port + offset))
         .find(|address| TcpListener::bind(address).is_ok())
-        .context("no loopback port from 7000 to 9999 is free")
+        .with_context(|| format!("no loopback port in {ports} is free"))
 }

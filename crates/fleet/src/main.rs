@@ -21,6 +21,7 @@ mod rekey;
 mod report;
 mod roofline;
 mod run;
+mod sandboxes;
 mod simulation;
 mod soak;
 mod throughput;
@@ -65,7 +66,7 @@ struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Roll three schema versions through 50 clones with failures, and check each promise
+    /// Roll three schema versions through 60 clones with failures, and check each promise
     Demo(driver::DirectoryOptions),
     /// Check each promise under seeded fault schedules
     Faults(faults::FaultOptions),
@@ -91,6 +92,14 @@ enum Command {
     Roofline(roofline::RooflineOptions),
     /// Measure sync latency, memory and disk use over a million commits
     Soak(soak::SoakOptions),
+    /// Measure short-lived lazy clones far from the remote, through a rollout
+    Sandboxes(sandboxes::SandboxOptions),
+    /// Put the link of `fleet sandboxes` in front of another server, and print its port
+    Delay {
+        server: std::net::SocketAddr,
+        #[arg(long = "round-trip", value_name = "MILLISECONDS", default_value_t = 30)]
+        round_trip_ms: u64,
+    },
     /// Write the migrations and one CSV file for each table
     Generate {
         directory: PathBuf,
@@ -191,6 +200,15 @@ fn run_command(arguments: Arguments) -> Result<bool> {
             report if prints_json => println!("{}", serde_json::to_string(&report)?),
             report => println!("{report}"),
         },
+        Some(Command::Sandboxes(options)) => {
+            match sandboxes::measure_sandboxes(&options, &find_product()?)? {
+                report if prints_json => println!("{}", serde_json::to_string(&report)?),
+                report => print!("{report}"),
+            }
+        }
+        Some(Command::Delay { server, round_trip_ms }) => {
+            sandboxes::run_proxy(server, round_trip_ms)?
+        }
         Some(Command::Generate { directory, workload }) => generate_files(&workload, &directory)?,
         Some(Command::Edits { edit_count, workload }) => print_edits(&workload, edit_count)?,
         Some(Command::Load(options)) => run::run_load(options, &find_product()?)?,

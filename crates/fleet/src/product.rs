@@ -152,11 +152,20 @@ impl Product {
 
     /// Clones `url` into `directory` and returns the product bound to that clone.
     pub fn create_clone(&self, url: &str, directory: &Path, store: Option<&Path>) -> Result<Self> {
-        let name = directory.file_name().unwrap_or_default().to_string_lossy();
-        let mut arguments = vec!["clone", url, convert_path(directory)?, "--name", &name];
-        if let Some(store) = store {
-            arguments.extend(["--store", convert_path(store)?]);
+        match store {
+            Some(store) => self.run_clone(url, directory, &["--store", convert_path(store)?]),
+            None => self.run_clone(url, directory, &[]),
         }
+    }
+
+    pub fn create_lazy_clone(&self, url: &str, directory: &Path) -> Result<Self> {
+        self.run_clone(url, directory, &["--lazy"])
+    }
+
+    fn run_clone(&self, url: &str, directory: &Path, options: &[&str]) -> Result<Self> {
+        let name = directory.file_name().unwrap_or_default().to_string_lossy();
+        let arguments =
+            [&["clone", url, convert_path(directory)?, "--name", &name], options].concat();
         self.query_json_with_retries::<Value>(&arguments, BULK_TIMEOUT)?;
         Ok(self.with_clone_directory(directory))
     }

@@ -58,8 +58,14 @@ impl Outcome {
         matches!(self, Self::Killed | Self::TimedOut) || self.is_transient_error()
     }
 
+    /// Whether a lazy clone could not fetch data.
+    pub fn is_cache_miss(&self) -> bool {
+        self.has_error(5, "not_cached")
+    }
+
     pub fn is_transient_error(&self) -> bool {
         self.has_error(5, "unavailable")
+            || self.is_cache_miss()
             || self.has_error(1, "disk_full")
             || self.has_error(6, "in_doubt")
     }

@@ -7,6 +7,7 @@ use super::history::{Commit, History};
 use super::verdict::{Promise, Verdict};
 use crate::dataset::schema::FINAL_VERSION;
 use crate::record::{Operation, Outcome, Record, Status};
+use crate::workload::Workload;
 
 /// Describes `record` for a violation message.
 pub fn describe_record(record: &Record) -> String {
@@ -66,6 +67,20 @@ pub fn check_outcomes(history: &History, verdict: &mut Verdict) {
             }
             _ => {}
         }
+    }
+}
+
+/// Checks that only lazy clones lack data, and that a commit which lacked some was not made.
+pub fn check_cache_misses(history: &History, workload: &Workload, verdict: &mut Verdict) {
+    for record in history.records.iter().filter(|record| record.outcome.is_cache_miss()) {
+        let describe = || format!("{}: {:?}", describe_record(record), record.outcome);
+        verdict.add_check(Promise::NoFalseErrors, workload.is_lazy(record.clone), describe);
+    }
+    let commits = history.iter_commits().filter(|it| !it.is_claim());
+    for commit in commits.filter(|commit| commit.record.outcome.is_cache_miss()) {
+        verdict.add_check(Promise::AppliedOnce, commit.log_count == 0, || {
+            format!("{} failed with not_cached, but is in the log", commit.format_name())
+        });
     }
 }
 

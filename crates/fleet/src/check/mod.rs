@@ -152,6 +152,7 @@ fn check_history(
     verdict: &mut Verdict,
 ) {
     commands::check_outcomes(history, verdict);
+    commands::check_cache_misses(history, workload, verdict);
     commands::check_log(history, state, verdict);
     let clone_count = history.agents.len() - workload.simulated_clone_count as usize;
     commands::check_final_statuses(history, state, clone_count, verdict);

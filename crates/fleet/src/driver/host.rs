@@ -108,7 +108,11 @@ impl Host {
         let config = &self.config;
         let create_clone = |index: u32, store: Option<&Path>| {
             let directory = config.get_clone_directory(index);
-            self.product.create_clone(&config.database_url, &directory, store).map(drop)
+            match config.workload.is_lazy(index) {
+                true => self.product.create_lazy_clone(&config.database_url, &directory),
+                false => self.product.create_clone(&config.database_url, &directory, store),
+            }
+            .map(drop)
         };
         let create_agent_clone =
             |&agent: &u32| create_clone(agent, config.get_store_directory(agent).as_deref());
@@ -205,7 +209,8 @@ impl Host {
     }
 
     fn list_measured_store_agents(&self) -> impl Iterator<Item = u32> {
-        self.store_agents.iter().copied().filter(|&agent| self.config.workload.is_measured(agent))
+        let (workload, agents) = (&self.config.workload, self.store_agents.iter().copied());
+        agents.filter(|&agent| workload.is_measured(agent) && !workload.is_lazy(agent))
     }
 
     fn get_daemon_log_path(&self, agent: u32) -> PathBuf {

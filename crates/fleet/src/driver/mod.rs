@@ -98,7 +98,8 @@ impl HostConfig {
     pub fn get_store_directory(&self, agent: u32) -> Option<PathBuf> {
         let is_shared = self.workload.has_shared_stores() || !self.workload.is_measured(agent);
         let index = self.workload.get_store_index(agent);
-        is_shared.then(|| self.work_directory.join(format!("stores/store-{index}")))
+        (is_shared && !self.workload.is_lazy(agent))
+            .then(|| self.work_directory.join(format!("stores/store-{index}")))
     }
 
     fn get_migration_directory(&self) -> PathBuf {

@@ -8,7 +8,7 @@ use crate::product::{BULK_TIMEOUT, Interruption, Product, Response, get_first_ce
 use crate::record::{
     MigrateOutput, Observation, Operation, Outcome, Record, Recorder, Status, SyncCause,
 };
-use crate::time::get_time;
+use crate::time::{MILLISECOND, get_time, retry_until};
 use crate::workload::conflicts::Policy;
 use crate::workload::edit::{Edit, format_commit_message};
 
@@ -22,6 +22,7 @@ pub struct RecordedClone<'a> {
     recorder: &'a Recorder,
     timeout: u64,
     verifies_reads: bool,
+    is_lazy: bool,
 }
 
 impl<'a> RecordedClone<'a> {
@@ -35,7 +36,8 @@ impl<'a> RecordedClone<'a> {
     ) -> Self {
         let product = product.with_clone_directory(&config.get_clone_directory(index));
         let HostConfig { command_timeout: timeout, verifies_reads, .. } = *config;
-        Self { index, version, product, policy: None, recorder, timeout, verifies_reads }
+        let is_lazy = config.workload.is_lazy(index);
+        Self { index, version, product, policy: None, recorder, timeout, verifies_reads, is_lazy }
     }
 
     fn record_response(&self, response: Response, operation: Operation) -> Result<Outcome> {
@@ -130,7 +132,10 @@ impl<'a> RecordedClone<'a> {
     }
 
     fn get_status(&self) -> Result<Status> {
-        let status = self.product.query_json_with_retries(&["status"], self.timeout);
+        // A lazy clone with work of its own has no root hash while it cannot reach the remote.
+        let deadline = get_time() + if self.is_lazy { self.timeout } else { 0 };
+        let query = || self.product.query_json_with_retries(&["status"], self.timeout);
+        let status = retry_until(deadline, 100 * MILLISECOND, query);
         status.with_context(|| format!("clone {}", self.index))
     }
 

@@ -12,7 +12,7 @@ mod network;
 mod retrying_client;
 mod scenario;
 mod schedule;
-mod shim;
+pub mod shim;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};

@@ -31,6 +31,9 @@ pub struct Workload {
     /// Measured clones, on all hosts together
     #[arg(long = "clones", value_name = "N", default_value_t = 300)]
     pub clone_count: u32,
+    /// Make this many of the measured clones lazy. They use no store
+    #[arg(long = "lazy-clones", value_name = "N", default_value_t = 0)]
+    pub lazy_clone_count: u32,
     /// Shared stores; 0 gives each clone a private store [default: one for every 34 clones]
     #[arg(long = "stores", value_name = "N")]
     pub store_count: Option<u32>,
@@ -66,6 +69,10 @@ pub struct Workload {
 impl Workload {
     pub fn validate(&self) -> Result<()> {
         ensure!(self.clone_count > 0, "--clones must be at least 1");
+        ensure!(
+            self.lazy_clone_count <= self.clone_count,
+            "--lazy-clones must not exceed --clones"
+        );
         ensure!(self.syncs_per_hour > 0, "--rate must be at least 1");
         ensure!(
             self.duration_seconds > self.steady_seconds,
@@ -121,6 +128,23 @@ impl Workload {
 
     pub fn is_measured(&self, agent: u32) -> bool {
         agent < self.clone_count
+    }
+
+    pub fn is_lazy(&self, agent: u32) -> bool {
+        (self.clone_count - self.lazy_clone_count..self.clone_count).contains(&agent)
+    }
+
+    /// Returns the workload with `count` further agents that are lazy, and sync as often as the others.
+    pub fn with_lazy_clones(self, count: u32) -> Self {
+        let clone_count = self.clone_count + count;
+        let syncs_per_hour =
+            self.syncs_per_hour * u64::from(clone_count) / u64::from(self.clone_count);
+        Self {
+            clone_count,
+            syncs_per_hour,
+            lazy_clone_count: self.lazy_clone_count + count,
+            ..self
+        }
     }
 
     pub fn get_simulated_agents(&self) -> Range<u32> {
@@ -181,6 +205,7 @@ impl Workload {
             profile: Profile::Standard,
             row_count,
             clone_count,
+            lazy_clone_count: 0,
             store_count: Some(2),
             syncs_per_hour: 20_000,
             duration_seconds,

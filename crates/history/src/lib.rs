@@ -70,6 +70,7 @@ pub use series::CommitSeries;
 pub use stamp::Ancestors;
 pub use target::{WriteId, WriteTarget};
 pub use timeline::{
-    IndexPartition, LogTimeline, Lookup, RecordVisitor, RemoteTimeline, StoredWriteIndex, Timeline,
-    TimelineQuery, TimelineRecords, TimelineSource, WriteIndex,
+    IndexPartition, LogTimeline, Lookup, RecordVisitor, RecordingTimeline, RemoteLookups,
+    RemoteTimeline, StoredWriteIndex, Timeline, TimelineQuery, TimelineRecords, TimelineSource,
+    TracedMerge, WriteIndex,
 };

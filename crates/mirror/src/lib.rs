@@ -36,6 +36,7 @@ pub use download::{Downloader, MAX_GAP_COMMIT_COUNT};
 pub use error::{MirrorError, Result};
 pub use lazy::{
     Connector, FailureLog, FetchingStore, LazySource, Operation, RebuildPermit, ReplyFilter,
+    ScriptScope,
 };
 pub use mirrors::{Mirrors, PreparedPull};
 pub use progress::{Progress, ProgressCallback};

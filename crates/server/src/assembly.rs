@@ -42,6 +42,7 @@ use crate::task::StopSignal;
 use crate::upgrade::{RunRefresher, UpgradeCoordinator};
 
 const MAX_MERGE_THREAD_COUNT: usize = 8;
+const MAX_TRACE_COUNT: usize = 16;
 /// It is small, so that checkpoints leave processors and the disk to pushes.
 const CHECKPOINT_THREAD_COUNT: usize = 2;
 
@@ -234,6 +235,9 @@ impl Components {
             storage: self.storage.clone(),
             retainer: self.root_retainer.clone(),
             admission: admission.clone(),
+            traces: Arc::new(tokio::sync::Semaphore::new(
+                get_core_count().div_ceil(2).min(MAX_TRACE_COUNT),
+            )),
         });
         Handlers {
             chunk_proofs: Arc::new(ChunkProofs::new(self.storage.clone(), self.states.clone())),

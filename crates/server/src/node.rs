@@ -117,6 +117,18 @@ impl RunningNode {
 
     /// Lets pending pushes finish, hands the leadership over, and stops.
     pub fn shut_down(self) {}
+
+    /// Stops as a crash would: it neither finishes a request nor hands the leadership over.
+    #[cfg(feature = "testing")]
+    pub(crate) fn kill(mut self) {
+        self.server = None;
+        self.components.stop_signal.set();
+        self.components.cluster.set_node(None);
+        self.components.pipeline.stop();
+        self.components.builds.stop();
+        self.runtime.take().into_iter().for_each(|it| it.shutdown_timeout(SHUTDOWN_TIMEOUT));
+        self.pipeline_thread.take().map(JoinHandle::join);
+    }
 }
 
 impl Drop for RunningNode {

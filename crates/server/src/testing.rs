@@ -174,6 +174,11 @@ impl TestCluster {
         self.nodes[index] = None;
     }
 
+    /// Stops the node with `index` without telling its peers or finishing any work.
+    pub fn kill_node(&mut self, index: usize) {
+        self.nodes[index].take().expect("the node is stopped").kill();
+    }
+
     /// Writes the files of a further node, which is neither started nor a member. Returns its index.
     pub fn create_node(&mut self) -> usize {
         let addresses = create_addresses(1);

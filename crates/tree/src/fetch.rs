@@ -189,15 +189,26 @@ impl Tree {
         keys: impl IntoIterator<Item = K>,
     ) -> Result<()> {
         let Some(fetcher) = nodes.get_fetcher() else { return Ok(()) };
+        // A reply can end early, so the paths that are still absent are requested again.
+        let fetch_paths = |mut queries: Vec<PathQuery>| -> Result<()> {
+            let mut previous_count = usize::MAX;
+            while !queries.is_empty() && queries.len() < previous_count {
+                fetcher.fetch_paths(&queries)?;
+                previous_count = queries.len();
+                let absent = queries.into_iter().map(|it| self.find_absent_path(nodes, it.target));
+                queries = absent.filter_map(Result::transpose).collect::<Result<_>>()?;
+            }
+            Ok(())
+        };
         let mut queries = Vec::new();
         for key in keys {
             let target = PathTarget::Key(Bytes::copy_from_slice(key.as_ref()));
             queries.extend(self.find_absent_path(nodes, target)?);
             if queries.len() == MAX_PATH_COUNT {
-                fetcher.fetch_paths(&std::mem::take(&mut queries))?;
+                fetch_paths(std::mem::take(&mut queries))?;
             }
         }
-        if queries.is_empty() { Ok(()) } else { Ok(fetcher.fetch_paths(&queries)?) }
+        fetch_paths(queries)
     }
 }
 

@@ -548,6 +548,9 @@ impl Connection {
                     self.engine.set_bulk_context(workspace.get_history().get_context().clone());
                     *self.engine_workspace.lock() = Arc::clone(workspace);
                 }
+                let statements = std::slice::from_ref(statement);
+                let _scope = (self.revision_rows.is_none())
+                    .then(|| super::tracing::begin_tracing(workspace, statements, parameters));
                 let before = is_write(statement).then(|| transaction.rows.snapshot.clone());
                 let result =
                     self.engine.execute(&mut transaction.rows, statement, parameters, sink);

@@ -15,6 +15,7 @@ mod remote_script;
 mod running_claim;
 mod script;
 mod system_tables;
+mod tracing;
 mod transaction;
 
 pub use commit_mode::CommitMode;

@@ -184,6 +184,13 @@ impl Connection {
         options: &ScriptOptions,
         sink: &mut dyn RowSink,
     ) -> Result<Vec<u64>> {
+        // Each statement of any other script is traced by itself, with its own parameters.
+        let is_plain = |it: &Statement| {
+            matches!(it.kind(), StatementKind::Query | StatementKind::Dml(_))
+                && Call::find(it).is_none()
+        };
+        let _scope = (options.parameters.is_empty() && statements.iter().all(is_plain))
+            .then(|| super::tracing::begin_tracing(transaction.get_workspace(), statements, &[]));
         self.transaction.insert(transaction).add_savepoint(SCRIPT_SAVEPOINT);
         let expected_row_count = options.expected_row_count;
         let is_ddl = |statement: &Statement| *statement.kind() == StatementKind::Ddl;

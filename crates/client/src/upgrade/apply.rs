@@ -277,6 +277,7 @@ impl Migrator<'_> {
             let nodes = start.stores.get_nodes();
             let pending = list_pending_commits(nodes, head, state, state.progress.common_index)?;
             let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
+            start.get_history().prefetch_merge(&previous.branch, &commits)?;
             let (pulled, _) = merge_selection(
                 &factory,
                 start,

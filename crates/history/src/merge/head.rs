@@ -313,6 +313,8 @@ impl TableMerger<'_> {
         keys: &[(Key, bool)],
         conflicts: &mut Vec<Conflict>,
     ) -> Result<Vec<RowChange>> {
+        let rows = self.current_rows.get_canonical_layer();
+        rows.fetch_keys(self.rows.reader.nodes, keys.iter().map(|(key, _)| &key.0))?;
         let merge_key = |(key, is_rebased): &(Key, bool)| {
             let outcome = self.merge_key(key, *is_rebased)?;
             self.rows.reader.budget.reserve(outcome.0.get_size()).map(|()| outcome)

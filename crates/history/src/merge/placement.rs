@@ -59,6 +59,7 @@ fn assign_positions(
     commits: &[Commit],
     token_ids: &[Option<u64>],
 ) -> Result<(Vec<AcceptedCommit>, HashMap<CommitId, Repetition>)> {
+    reader.remote.iter().for_each(|remote| remote.set_incoming(commits));
     let mut assigner = PositionAssigner::new(reader, commits);
     let (mut finder, mut repetitions) = (RepetitionFinder::new(commits), HashMap::new());
     let ids: HashSet<_> = commits.iter().map(Commit::id).collect();

@@ -21,10 +21,11 @@ use layer::scan_layers;
 pub(crate) use layer::{Layer, RecordBlock};
 pub use log_timeline::LogTimeline;
 pub use partition::IndexPartition;
+pub use queries::{RecordingTimeline, TimelineQuery, TimelineRecords};
 pub(crate) use reader::{TimelineReader, WriteFilter};
 pub(crate) use records::{list_commit_records, list_effect_records, list_entry_records};
 pub(crate) use recovery_grafts::{RecoveryGraft, get_loss_time};
-pub use remote::{RemoteTimeline, TimelineQuery, TimelineRecords, TimelineSource};
+pub use remote::{RemoteLookups, RemoteTimeline, TimelineSource, TracedMerge};
 pub use write_index::{StoredWriteIndex, WriteIndex};
 
 use crate::{Branch, Result};

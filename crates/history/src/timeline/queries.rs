@@ -1,18 +1,39 @@
 //! Answers the lookups of clones from a [`WriteIndex`], as of an earlier entry and in bounded pages.
 
+use std::collections::HashMap;
 use std::ops::{Bound, ControlFlow, Range};
 
-use anabranch_tree::{Direction, NodeStore};
+use anabranch_tree::{Direction, NodeStore, TreeError};
 use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::layer::{decode_record_key, encode_record_key};
-use super::{TimelineQuery, TimelineRecords, WriteIndex};
+use super::{Lookup, RecordVisitor, Timeline, WriteIndex};
 use crate::{Branch, Result};
 
 /// A record counts as this many further bytes, so that empty values fill a page too.
 const RECORD_OVERHEAD: usize = 32;
 /// The same for each tree that a query searches.
 const SEARCH_OVERHEAD: usize = 512;
+
+/// Asks for the records of `subject` at `first_position` or later.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TimelineQuery {
+    /// The start of the records' keys.
+    pub subject: Bytes,
+    /// The smallest position.
+    pub first_position: u64,
+}
+
+/// The answer to a [`TimelineQuery`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineRecords {
+    /// The position and the value of each record, oldest first.
+    pub records: Vec<(u64, Bytes)>,
+    /// If set, the records from this position on did not fit.
+    pub next_position: Option<u64>,
+}
 
 /// The answer under construction.
 struct Page {
@@ -86,5 +107,59 @@ impl WriteIndex {
         let _ = (records.take_while(|(position, _)| *position < positions.end))
             .try_for_each(|(position, value)| page.add_record(position, value));
         Ok(())
+    }
+}
+
+/// The timeline of any earlier state of an index's log. It keeps the answers that it gives.
+pub struct RecordingTimeline<'a> {
+    /// The store of the index, which need not be that of the merge.
+    nodes: &'a NodeStore,
+    index: &'a WriteIndex,
+    /// The answers, and how many bytes further ones may have.
+    recording: Mutex<(HashMap<TimelineQuery, TimelineRecords>, usize)>,
+}
+
+impl<'a> RecordingTimeline<'a> {
+    /// Returns a timeline whose lookups fail as cancelled once their answers have `max_length` bytes.
+    pub fn new(nodes: &'a NodeStore, index: &'a WriteIndex, max_length: usize) -> Self {
+        Self { nodes, index, recording: Mutex::new((HashMap::new(), max_length)) }
+    }
+
+    /// Returns each lookup that has succeeded, with its answer.
+    pub fn into_lookups(self) -> impl Iterator<Item = (TimelineQuery, TimelineRecords)> + use<> {
+        self.recording.into_inner().0.into_iter()
+    }
+}
+
+impl Timeline for RecordingTimeline<'_> {
+    fn is_complete(&self) -> bool {
+        true
+    }
+
+    fn scan(
+        &self,
+        _: &NodeStore,
+        branch: &Branch,
+        lookup: &Lookup,
+        visit: RecordVisitor,
+    ) -> Result<()> {
+        let (subject, first_position) =
+            (Bytes::copy_from_slice(lookup.subject), lookup.first_position);
+        let (query, mut recording) =
+            (TimelineQuery { subject, first_position }, self.recording.lock());
+        if !recording.0.contains_key(&query) {
+            let free_length = recording.1.saturating_sub(RECORD_OVERHEAD + query.subject.len());
+            let mut page = Page { answer: TimelineRecords::default(), free_length };
+            let positions = first_position..branch.end_position;
+            self.index.read_records(self.nodes, lookup.subject, positions, &mut page)?;
+            recording.1 = page.free_length;
+            if page.free_length == 0 {
+                return Err(TreeError::Cancelled.into());
+            }
+            recording.0.insert(query.clone(), page.answer);
+        }
+        let records = recording.0[&query].records.clone();
+        drop(recording);
+        records.iter().try_for_each(|(_, value)| visit(value))
     }
 }

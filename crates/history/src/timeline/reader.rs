@@ -21,7 +21,10 @@ use super::records::{
 };
 use super::recovery_grafts::RecoveryGraft;
 use super::superseded_values::WriteList;
-use super::{Layer, Lookup, RecordVisitor, RemoteTimeline, SkippedCopies, Timeline, scan_layers};
+use super::{
+    Layer, Lookup, RecordVisitor, RemoteLookups, RemoteTimeline, SkippedCopies, Timeline,
+    scan_layers,
+};
 use crate::commit::Replacement;
 use crate::effect::Redirect;
 use crate::memory::MemoryBudget;
@@ -84,7 +87,8 @@ pub(crate) struct TimelineReader<'a> {
     /// The budget of the merge that the lookups belong to.
     pub budget: MemoryBudget,
     copied_ranges: RwLock<CopiedRanges>,
-    remote: Option<&'a RemoteTimeline>,
+    /// Present in a lazy clone.
+    pub remote: Option<RemoteLookups<'a>>,
 }
 
 impl<'a> TimelineReader<'a> {
@@ -101,13 +105,17 @@ impl<'a> TimelineReader<'a> {
             allows_repetitions: history.allows_repetitions,
             budget: MemoryBudget::new(history.max_merge_size),
             copied_ranges: RwLock::new(CopiedRanges::new(branch.end_position, Vec::new())),
-            remote: history.remote_timeline.as_deref().filter(|_| !timeline.is_complete()),
+            remote: history
+                .remote_timeline
+                .as_deref()
+                .filter(|_| !timeline.is_complete())
+                .map(RemoteTimeline::begin_merge),
         }
     }
 
     fn visit_values(&self, lookup: Lookup, visit: RecordVisitor) -> Result<()> {
         if lookup.first_position < self.branch.end_position {
-            match self.remote {
+            match &self.remote {
                 Some(remote) => {
                     remote.scan(self.timeline, self.nodes, self.branch, &lookup, visit)?
                 }

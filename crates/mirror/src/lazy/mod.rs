@@ -10,7 +10,9 @@ mod runs;
 mod source;
 mod store;
 mod timeline;
+mod trace;
 
 pub use failures::{FailureLog, Operation};
 pub use source::{Connector, LazySource, RebuildPermit, ReplyFilter};
 pub use store::FetchingStore;
+pub use trace::ScriptScope;

@@ -13,6 +13,7 @@ use anabranch_tree::PathQuery;
 use parking_lot::Mutex;
 
 use super::FailureLog;
+use super::trace::RecentChunks;
 
 /// Returns the client of the clone's remote.
 pub type Connector = Arc<dyn Fn() -> Result<Arc<RemoteClient>, RemoteError> + Send + Sync>;
@@ -33,6 +34,7 @@ pub struct LazySource {
     roots: Mutex<Vec<RootId>>,
     /// The last root that was fetched for its migration run.
     pub(super) upgraded_root: Mutex<Option<(RootId, Branch)>>,
+    pub(super) recent_chunks: Mutex<RecentChunks>,
 }
 
 /// While it exists, a fetch makes the remote rebuild an expired root, at a cost that grows with its age.
@@ -43,8 +45,9 @@ pub struct RebuildPermit {
 impl LazySource {
     /// Returns a source that keeps its chunks in `cache`. It needs [`Self::set_connector`].
     pub fn new(cache: ChunkCache, filter: Option<ReplyFilter>) -> Self {
-        let (failures, permits, connector, roots, upgraded_root) = Default::default();
-        Self { cache, filter, failures, permits, connector, roots, upgraded_root }
+        let (failures, permits, connector, roots, upgraded_root, recent_chunks) =
+            Default::default();
+        Self { cache, filter, failures, permits, connector, roots, upgraded_root, recent_chunks }
     }
 
     /// Sets the remote of later fetches.
@@ -82,10 +85,21 @@ impl LazySource {
 
     /// Caches the chunks that came with `root`. They only save later requests.
     pub(super) fn cache_root_chunks(&self, root: &Root) {
-        let mut chunks = root.chunks.unpack(MAX_CHUNK_BATCH_LENGTH).unwrap_or_default();
-        if self.filter_reply(&mut chunks, false).is_ok() && !chunks.is_empty() {
-            self.cache.put_chunks(&chunks);
+        self.cache_prefetched(root.chunks.unpack(MAX_CHUNK_BATCH_LENGTH).unwrap_or_default());
+    }
+
+    /// Caches `chunks`, none of which is required, and returns them.
+    pub(super) fn cache_prefetched(&self, mut chunks: Vec<Chunk>) -> Vec<Chunk> {
+        if self.filter_reply(&mut chunks, false).is_err() || chunks.is_empty() {
+            return Vec::new();
         }
+        self.cache_chunks(&chunks);
+        chunks
+    }
+
+    fn cache_chunks(&self, chunks: &[Chunk]) {
+        self.cache.put_chunks(chunks);
+        self.recent_chunks.lock().add_chunks(chunks);
     }
 
     /// Requests `queries`, caches the reply, and returns its chunk with `hash`.
@@ -94,10 +108,13 @@ impl LazySource {
         hash: &ChunkHash,
         queries: &[PathQuery],
     ) -> Result<Chunk, StoreError> {
+        if let Some(chunk) = self.trace_script()?.into_iter().find(|chunk| chunk.hash() == *hash) {
+            return Ok(chunk);
+        }
         self.record_call(|client| {
             let mut chunks = self.get_paths(client, queries)?;
             self.filter_reply(&mut chunks, true)?;
-            self.cache.put_chunks(&chunks);
+            self.cache_chunks(&chunks);
             chunks.into_iter().find(|chunk| chunk.hash() == *hash).ok_or_else(|| {
                 RemoteError::new(ErrorCode::Corrupt, format!("the reply lacks chunk {hash}"))
             })

@@ -8,7 +8,7 @@ use anabranch_tree::PathQuery;
 use super::{RemoteClient, Result};
 use crate::{
     ExpectedHistory, MAX_CHUNK_BATCH_LENGTH, MAX_QUERY_COUNT, MAX_ROOT_COUNT, RemoteError, Request,
-    Root, RootId, RootRequest,
+    Root, RootId, RootRequest, Trace, TraceRequest,
 };
 
 impl RemoteClient {
@@ -47,6 +47,14 @@ impl RemoteClient {
             return Err(RemoteError::new(ErrorCode::Corrupt, message));
         }
         Ok(chunks)
+    }
+
+    /// Returns what the work of `request` reads. `branch` most likely has its entry.
+    pub fn trace_work(&self, branch: &str, request: TraceRequest) -> Result<Trace> {
+        self.call_any_node(&Request::Trace {
+            path: self.create_path(branch)?,
+            request: request.into(),
+        })
     }
 
     /// Implements [`anabranch_history::TimelineSource::scan_timeline`]. `branch` is the one of the

@@ -1,6 +1,7 @@
 //! The messages of lazy clones, which hold a root and fetch its chunks on demand.
 
-use anabranch_history::{Branch, EntryReference};
+use anabranch_history::{Branch, EntryReference, TimelineQuery, TimelineRecords, TracedMerge};
+use anabranch_sql::Script;
 use anabranch_store::{ChunkHash, PackedChunks};
 use anabranch_table::SchemaVersion;
 use bytes::Bytes;
@@ -10,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub const MAX_QUERY_COUNT: usize = 1024;
 /// The most roots that one `GetPaths` names.
 pub const MAX_ROOT_COUNT: usize = 16;
+/// The most [`TraceRequest::known_chunks`].
+pub const MAX_KNOWN_CHUNK_COUNT: usize = 4096;
 
 /// Names a root. Its trees are the same on every node.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -61,4 +64,45 @@ pub struct Root {
     pub branch: Branch,
     /// Chunks that the caller is likely to read next. Any of them may be omitted.
     pub chunks: PackedChunks,
+}
+
+/// Asks a node to repeat work without any effect, and to send what that work reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TraceRequest {
+    /// The work.
+    pub work: TracedWork,
+    /// The results of [`get_hash_prefix`] for chunks that the reply should omit.
+    pub known_chunks: Vec<u32>,
+}
+
+/// What a lazy clone is about to compute.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TracedWork {
+    /// Statements on the rows of a root.
+    Script {
+        /// The root's last entry.
+        entry: EntryReference,
+        /// The oldest version that the root holds.
+        oldest_version: SchemaVersion,
+        /// The statements.
+        script: Script,
+    },
+    /// A merge of commits, none of which has a bulk write.
+    Merge(TracedMerge),
+}
+
+/// What the work of a [`TraceRequest`] has read until it ended, failed or met a limit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Trace {
+    /// The chunks.
+    pub chunks: PackedChunks,
+    /// The lookups of history records, with their answers up to [`TracedMerge::entry`].
+    pub lookups: Vec<(TimelineQuery, TimelineRecords)>,
+    /// Whether the work ended because `chunks` were full.
+    pub is_truncated: bool,
+}
+
+/// Returns the first four bytes of `hash`. A collision only makes a trace omit a chunk.
+pub fn get_hash_prefix(hash: &ChunkHash) -> u32 {
+    u32::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
 }

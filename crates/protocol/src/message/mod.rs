@@ -92,6 +92,8 @@ pub enum Request {
     ScanTimeline { path: BranchPath, entry: EntryReference, queries: Vec<TimelineQuery> },
     /// Replies with a [`FeedPage`].
     ReadFeed(BranchPath, Box<FeedRequest>),
+    /// Replies with the [`Trace`] of `request`. Any branch of the database may have its entry.
+    Trace { path: BranchPath, request: Box<TraceRequest> },
 }
 
 impl Request {
@@ -121,6 +123,7 @@ impl Request {
             | Self::GetRoot { .. }
             | Self::GetPaths { .. }
             | Self::ScanTimeline { .. }
+            | Self::Trace { .. }
             | Self::ReadFeed(..)
             | Self::Relay(_) => Role::Read,
             Self::Sync(..)

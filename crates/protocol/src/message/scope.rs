@@ -82,6 +82,7 @@ impl Request {
             | Self::GetFence { deleted_branch: Some(path) }
             | Self::GetRoot { path, .. }
             | Self::ScanTimeline { path, .. }
+            | Self::Trace { path, .. }
             | Self::ReadFeed(path, _) => Scope::Database(&path.database),
             Self::GetDatabaseStatus { database }
             | Self::ListClones { database }

@@ -28,6 +28,8 @@ pub(crate) struct LazyHandler {
     pub storage: Arc<Storage>,
     pub retainer: Arc<RootRetainer>,
     pub admission: Arc<Admission>,
+    /// Bounds the traces that run at one time.
+    pub traces: Arc<tokio::sync::Semaphore>,
 }
 
 /// The arguments of `GetPaths`.
@@ -265,7 +267,7 @@ fn create_key(state: &State, database: &str, id: RootId) -> Result<RootKey> {
 }
 
 /// Returns `path` if its log has `entry`, or else another branch of its database that does.
-fn find_branch_with_entry(
+pub(super) fn find_branch_with_entry(
     nodes: &NodeStore,
     state: &State,
     path: &BranchPath,

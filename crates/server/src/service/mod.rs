@@ -17,6 +17,7 @@ mod lazy;
 mod pages;
 mod root_chunks;
 mod sync;
+mod trace;
 mod upgrade;
 mod upload;
 
@@ -267,6 +268,9 @@ impl ClientService {
                 let is_restricted = access.is_restricted();
                 let request = PathRequest { database, roots, queries, is_restricted };
                 lazy.get_paths(state, request).await
+            }
+            R::Trace { path, request } => {
+                encode_result(lazy.trace_work(state, path, *request).await)
             }
             R::ScanTimeline { path, entry, queries } => {
                 reply_blocking(lazy, move |it| it.scan_timeline(&state, &path, &entry, &queries))

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anabranch_base::{ErrorCode, Record, decode_prefix};
-use anabranch_history::{EntryReference, TimelineQuery};
+use anabranch_history::{EntryReference, TimelineQuery, TracedMerge};
 use anabranch_migrate::MigrationFile;
 use anabranch_protocol::{
     BranchPath, Change, CloneId, Credentials, DEFAULT_BRANCH, DatabaseId, Failure, Fence, Request,
-    Role, RootId, TokenHash,
+    Role, RootId, TokenHash, TraceRequest, TracedWork,
 };
 use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
@@ -52,6 +52,17 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
             database: database(),
             roots: vec![RootId::new(DEFAULT_BRANCH, &clone.branch)],
             queries: vec![PathQuery::new(ChunkHash([1; 32]), PathTarget::Rank(1))],
+        },
+        R::Trace {
+            path: path(),
+            request: Box::new(TraceRequest {
+                work: TracedWork::Merge(TracedMerge {
+                    entry: clone.branch.get_tip(),
+                    versions: (version, version),
+                    commits: vec![commit.clone()],
+                }),
+                known_chunks: vec![1],
+            }),
         },
         R::ScanTimeline {
             path: path(),

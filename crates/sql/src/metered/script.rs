@@ -205,6 +205,40 @@ impl ScriptEngine {
         })?;
         Ok(ScriptOutput { results: collector.results, changed_row_count })
     }
+
+    /// Runs the statements of `script` only for what they read, as far as one budget allows. A statement
+    /// that fails is skipped.
+    pub fn trace_script(&mut self, transaction: &mut Transaction, script: &Script) {
+        transaction.has_local_rows = false;
+        let trace_statement = |sent: &ScriptStatement| {
+            charge_work(STATEMENT_UNIT_COUNT)?;
+            drop(self.0.execute(
+                transaction,
+                &sent.parse()?,
+                &sent.parameters,
+                &mut DiscardingSink,
+            ));
+            charge_instructions(0)
+        };
+        let mut statements = script.statements.iter();
+        drop(
+            script
+                .check_size()
+                .and_then(|_| run_with_budget(|| statements.try_for_each(trace_statement))),
+        );
+    }
+}
+
+struct DiscardingSink;
+
+impl RowSink for DiscardingSink {
+    fn begin(&mut self, _: &[ResultColumn]) -> Result<(), SqlError> {
+        Ok(())
+    }
+
+    fn push_row(&mut self, _: &[Value]) -> Result<(), SqlError> {
+        Ok(())
+    }
 }
 
 fn require_row_count(expected: Option<u64>, actual: u64) -> Result<(), SqlError> {

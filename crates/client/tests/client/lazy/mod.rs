@@ -3,6 +3,8 @@
 mod commands;
 mod costs;
 mod differential;
+mod expiry;
+mod traces;
 
 use anabranch_client::CloneRequest;
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anabranch_history::{
     Branch, EntryReference, LogTimeline, Lookup, RecordVisitor, RemoteTimeline, Timeline,
-    TimelineQuery, TimelineRecords, TimelineSource, WriteIndex,
+    TimelineQuery, TimelineRecords, TimelineSource, TracedMerge, WriteIndex,
 };
 use anabranch_tree::{NodeStore, TreeError, VisitTrees};
 
@@ -35,6 +35,13 @@ impl TimelineSource for PagedIndex {
         let answers = index.answer_queries(nodes, branch, entry.index, queries, 1).unwrap();
         record_count.fetch_add(answers[0].records.len(), Ordering::Relaxed);
         Ok(Some(answers))
+    }
+
+    fn trace_merge(
+        &self,
+        _: TracedMerge,
+    ) -> Result<Vec<(TimelineQuery, TimelineRecords)>, TreeError> {
+        Ok(Vec::new())
     }
 }
 
@@ -89,7 +96,9 @@ fn remote_timeline_has_the_records_of_the_log_at_every_entry() {
             for (subject, position) in itertools::iproduct!(&subjects, [end, end / 2, 0, end / 3]) {
                 let lookup = Lookup::new(subject, position);
                 assert_eq!(
-                    collect_values(|visit| timeline.scan(&local, nodes, branch, &lookup, visit)),
+                    collect_values(|visit| timeline
+                        .begin_merge()
+                        .scan(&local, nodes, branch, &lookup, visit)),
                     collect_values(|visit| local.scan(nodes, branch, &lookup, visit)),
                     "seed {seed}, subject {subject:?} from position {position} of {end}"
                 );

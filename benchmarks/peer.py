@@ -29,7 +29,7 @@ def open_database(engine: str, path: str | Path) -> "Connection":
         importlib.import_module("doltlite")
     import sqlite3
 
-    connection = sqlite3.connect(path, isolation_level=None)
+    connection = sqlite3.connect(path, isolation_level=None, uri=True)
     if engine == "sqlite":
         connection.executescript("PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL")
     connection.execute("PRAGMA cache_size=-262144")

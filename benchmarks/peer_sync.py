@@ -42,6 +42,7 @@ PULL = "SELECT dolt_pull('origin', 'main')"
 IDLE_SAMPLE_COUNT = 100
 BACKLOG_COMMIT_COUNT = 3400
 CONTENTION_SECONDS = 20
+SANDBOX_COUNT = 10
 # More than one client can push in CONTENTION_SECONDS.
 EDITS_PER_CLIENT = 4000
 # DoltLite has no content keys. This one has their size and costs no hash.
@@ -83,9 +84,10 @@ def compute_event_delta(edit: Edit) -> int:
 class Database:
     """One open DoltLite file."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_lazy: bool = False) -> None:
         self.path = path
-        self.connection = open_database("doltlite", path)
+        name = f"file:{path}?lazy_origin=1" if is_lazy else path
+        self.connection = open_database("doltlite", name)
         self.connection.executescript(BULK_PRAGMAS)
 
     def close(self) -> None:
@@ -138,6 +140,38 @@ def start_server(directory: Path) -> int:
     if not server:
         raise RuntimeError(f"DoltLite cannot serve the directory {directory}")
     return int(library.doltliteServerPort(ctypes.c_void_p(server)))
+
+
+class DelayedLink(subprocess.Popen[str]):
+    """`fleet delay` in front of a server's port."""
+
+    def __init__(self, fleet: Path, server_port: int) -> None:
+        command = [str(fleet), "delay", f"127.0.0.1:{server_port}"]
+        super().__init__(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        (self.port,) = self.read_numbers()
+
+    def read_numbers(self) -> list[int]:
+        assert self.stdout is not None
+        return [int(word) for word in self.stdout.readline().split()]
+
+    def take_traffic(self) -> list[int]:
+        """Return the round trips and the bytes since the last call."""
+        print(file=self.stdin, flush=True)
+        return self.read_numbers()
+
+
+def push_first_claim(path: Path, url: str, agent: int, issue: str) -> None:
+    """Run the statements of a claim of `fleet` in a new lazy clone."""
+    with closing(Database(path, is_lazy=True)) as clone:
+        clone.query_row(f"SELECT dolt_clone('--lazy', '{url}')")
+        sql = f"""
+            UPDATE issues SET status = 'in_progress', assignee = 'agent-{agent}'
+              WHERE id = '{issue}' AND status = 'open';
+            INSERT INTO events (id, issue_id, kind, actor, new_value, created_at) VALUES
+              ('{random.getrandbits(64):016x}', '{issue}', 'claimed', 'agent-{agent}', '', datetime());
+            UPDATE agents SET last_sequence = 1, commit_count = commit_count + 1 WHERE id = {agent};"""
+        clone.commit_edit({"sql": sql})
+        clone.query_row(PUSH)
 
 
 @dataclass
@@ -246,6 +280,28 @@ class Benchmark:
             growth_bytes = reader.get_size() - initial_size
             print_result("disk_after_gc", bytes_per_commit=growth_bytes // len(edits))
 
+    def run_sandbox(self) -> None:
+        """Clone lazily and push a claim over the link of `fleet sandboxes`, one at a time."""
+        remote_path = self.copy_database(self.options.directory / "loaded.db", "remote.db")
+        with closing(Database(remote_path)) as remote:
+            query = f"SELECT id FROM issues WHERE status = 'open' LIMIT {SANDBOX_COUNT}"
+            issues = [row[0] for row in remote.connection.execute(query)]
+        with ProcessPoolExecutor(1, FORK_CONTEXT) as server:
+            port = server.submit(start_server, self.work_directory).result()
+            with DelayedLink(self.options.binaries / "fleet", port) as link:
+                samples = []
+                for agent, issue in enumerate(issues):
+                    start_time = time.perf_counter()
+                    path = self.work_directory / f"sandbox-{agent}.db"
+                    push_first_claim(path, f"http://127.0.0.1:{link.port}/remote.db", agent, issue)
+                    samples.append((time.perf_counter() - start_time, *link.take_traffic()))
+        with closing(Database(remote_path)) as remote:
+            query = "SELECT count(*) FROM dolt_at_issues('main') WHERE status = 'in_progress'"
+            require_equal("the number of claims", remote.query_row(query), (SANDBOX_COUNT,))
+        for name, select in (("sandbox_median", statistics.median), ("sandbox_minimum", min)):
+            seconds, round_trip_count, byte_count = map(select, zip(*samples))
+            print_result(name, seconds=seconds, round_trips=round_trip_count, bytes=byte_count)
+
     def run_contention(self) -> None:
         """The edits are those of the baseline profile, which do not conflict without MERGE rules."""
         client_count = self.options.clients
@@ -315,6 +371,7 @@ class Benchmark:
 PHASES = {
     "load": Benchmark.run_load,
     "sync": Benchmark.run_sync,
+    "sandbox": Benchmark.run_sandbox,
     "contention": Benchmark.run_contention,
     "rekey": Benchmark.run_rekey,
 }

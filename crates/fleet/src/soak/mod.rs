@@ -4,6 +4,7 @@
 //! stores, the first with `fetch --follow`, commit and sync on a fixed schedule. Garbage collection
 //! is left to the product until the measurement ends.
 
+mod lazy_reads;
 mod pushers;
 mod report;
 mod resources;
@@ -55,6 +56,12 @@ pub struct SoakOptions {
     /// The rate at which the command-line clones of each store commit and sync
     #[arg(long, value_name = "SYNCS_PER_SECOND", default_value_t = 25)]
     sync_rate: u64,
+    /// The share of the library clients that pull a root with each push, and read it before the next
+    #[arg(long = "lazy", value_name = "PERCENT", default_value_t = 0)]
+    lazy_percent: u32,
+    /// How long nodes retain those roots. Reading an expired one fails the run
+    #[arg(long = "root-retention", value_name = "SECONDS", default_value_t = 30)]
+    root_retention_seconds: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[command(flatten)]
@@ -89,7 +96,14 @@ pub fn run_soak(options: &SoakOptions, product: &Product) -> Result<SoakReport> 
     workload.validate()?;
     let (directories, progress) = (options.directories.create_directories()?, Progress::start());
     let work_directory = &fs::canonicalize(directories.work.path())?;
-    let cluster = Cluster::start(product, &directories, 3)?;
+    let mut cluster = Cluster::create(product, &directories, 3, false)?;
+    if options.lazy_percent > 0 {
+        cluster.replace_setting("root_retention_seconds", options.root_retention_seconds)?;
+        // Enough for the roots of other nodes, and too little to hide a loss of older ones.
+        cluster.replace_setting("root_rebuild_commit_count", commit_rate * 2)?;
+    }
+    cluster.start_nodes()?;
+    cluster.wait_for_voters(60 * SECOND)?;
     load_database(&cluster.client, &workload, &cluster.database_url, work_directory, progress)?;
     let hosts = HOST_NAMES.iter().map(|name| create_host(&cluster, &work_directory.join(name)));
     let hosts = hosts.collect::<Result<Vec<_>>>()?;

@@ -9,6 +9,7 @@ use anabranch_tree::VisitTrees;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
+use super::lazy_reads::read_path;
 use super::{FIRST_PUSHER, SCHEMA_VERSION, Soak};
 use crate::cluster::Cluster;
 use crate::driver::{join_thread, run_concurrently};
@@ -90,11 +91,11 @@ impl Pushers {
         let clients = Clients::new(&self.endpoint, chunks, &self.get_mirror(), 0, false);
         let mut engine = factory.create_engine();
         let agents = FIRST_PUSHER + connection_index..soak.workload.get_agent_count();
-        // Each agent, with the index of the entry that has its last commit.
+        // Each agent, with the index of the entry that has its last commit, and its root if it is lazy.
         let mut agents: Vec<_> =
-            agents.step_by(CONNECTION_COUNT as usize).map(|agent| (agent, 0)).collect();
+            agents.step_by(CONNECTION_COUNT as usize).map(|agent| (agent, 0, None)).collect();
         for sequence in 1.. {
-            for (agent, accepted_index) in &mut agents {
+            for (agent, accepted_index, root) in &mut agents {
                 let (offset, edit) = soak.create_edit(*agent, sequence);
                 if offset >= soak.get_duration() {
                     return Ok(());
@@ -110,6 +111,13 @@ impl Pushers {
                     *agent,
                     &[edit],
                 )?;
+                if *agent % 100 < soak.options.lazy_percent {
+                    let seed = u64::from(*agent) * 7919 + u64::from(sequence);
+                    root.iter().try_for_each(|root| read_path(&client, root, seed))?;
+                    let pulled = clients.push_and_pull_root(&client, *agent, commits)?;
+                    (*accepted_index, *root) = (pulled.get_tip().index, Some(pulled));
+                    continue;
+                }
                 let push = ScheduledPush { agent: *agent, commits, offset: None };
                 *accepted_index = clients.send_push(&client, &push)?.index;
             }

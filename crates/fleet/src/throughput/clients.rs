@@ -6,7 +6,7 @@ use anabranch_base::{ErrorCode, compute_hash};
 use anabranch_history::{Branch, Commit, EntryReference};
 use anabranch_protocol::{
     ClientOptions, CloneId, CloneIdentity, Credentials, DEFAULT_BRANCH, PullRequest, PushStatus,
-    RemoteClient, RemoteError, RemoteUrl, SyncReply, SyncRequest,
+    RemoteClient, RemoteError, RemoteUrl, RootRequest, SyncReply, SyncRequest,
 };
 use anabranch_store::ChunkStore;
 use anabranch_table::{ChainHash, SchemaVersion};
@@ -123,16 +123,27 @@ impl<'a> Clients<'a> {
         &self,
         client: &RemoteClient,
         agent: u32,
-        (version, chain_hash): ChainPosition,
+        position: ChainPosition,
         commits: &[Commit],
     ) -> Result<SyncReply, RemoteError> {
-        let (id, name) = (CloneId(compute_hash(&agent.to_le_bytes())), format!("agent-{agent}"));
-        let request = SyncRequest {
-            clone: Some(CloneIdentity { id, name, version, chain_hash, ..Default::default() }),
-            commits: commits.to_vec(),
-            ..SyncRequest::default()
-        };
+        let request = create_push(agent, position, commits.to_vec());
         self.send_request(client, request, (agent as usize).checked_rem(self.store_tips.len()))
+    }
+
+    /// Pushes `commits` as a lazy clone does, and returns the root of the reply.
+    pub fn push_and_pull_root(
+        &self,
+        client: &RemoteClient,
+        agent: u32,
+        commits: Vec<Commit>,
+    ) -> Result<Branch> {
+        let push = create_push(agent, *self.version.lock(), commits);
+        let request = SyncRequest { root: Some(RootRequest::default()), ..push };
+        let reply = self.send_request(client, request, None)?;
+        match (reply.push_status, reply.root) {
+            (Some(PushStatus::Accepted(_)), Some(root)) => Ok(root.branch),
+            (status, _) => bail!("a push of agent {agent} ended as {status:?}, or without a root"),
+        }
     }
 
     /// Sends `request` with a pull for `store_index`, which waits if no clone sends it.
@@ -176,4 +187,14 @@ impl<'a> Clients<'a> {
     pub fn finish(&self) {
         self.is_finished.store(true, Ordering::Relaxed);
     }
+}
+
+fn create_push(
+    agent: u32,
+    (version, chain_hash): ChainPosition,
+    commits: Vec<Commit>,
+) -> SyncRequest {
+    let (id, name) = (CloneId(compute_hash(&agent.to_le_bytes())), format!("agent-{agent}"));
+    let clone = Some(CloneIdentity { id, name, version, chain_hash, ..Default::default() });
+    SyncRequest { clone, commits, ..SyncRequest::default() }
 }

@@ -1,4 +1,4 @@
-//! `fleet demo`: a narrated rollout through 50 clones, with failures, checked at the end.
+//! `fleet demo`: a narrated rollout through 60 clones, with failures, checked at the end.
 
 use anyhow::{Context, Result};
 
@@ -16,7 +16,8 @@ use crate::workload::Workload;
 /// Returns whether every promise was exercised and held.
 pub fn run_demo(options: &DirectoryOptions, product: &Product) -> Result<bool> {
     let workload =
-        Workload { syncs_per_hour: 10 * 3600, ..Workload::new_small(120_000, 50, 32, 1) };
+        Workload { syncs_per_hour: 10 * 3600, ..Workload::new_small(120_000, 50, 32, 1) }
+            .with_lazy_clones(10);
     let (progress, duration) = (Progress::start(), workload.get_duration());
     let directories = options.create_directories()?;
 
@@ -33,7 +34,8 @@ pub fn run_demo(options: &DirectoryOptions, product: &Product) -> Result<bool> {
     let host = Host::create(config, client.clone(), progress)?;
 
     progress.print_message(
-        "50 agents now commit, race for claims and sync. Version 2 rekeys the events and \
+        "50 agents with full clones and 10 with lazy ones now commit, race for claims and sync. \
+         Version 2 rekeys the events and \
          version 3 counts comments; each clone upgrades after its own delay",
     );
     run_beside_workload(&host, |start_time| {

@@ -61,7 +61,7 @@ pub struct FaultOptions {
     #[arg(long = "duration", value_name = "SECONDS", default_value_t = 8)]
     duration_seconds: u64,
     /// Rows in each database. With more, faults also hit running migrations and garbage collection
-    #[arg(long = "rows", value_name = "N", default_value_t = 6000, value_parser = clap::value_parser!(u64).range(480..))]
+    #[arg(long = "rows", value_name = "N", default_value_t = 6000, value_parser = clap::value_parser!(u64).range(660..))]
     row_count: u64,
     /// Damage the disk of every node in turn, each once the cluster has healed, and inject no other fault
     #[arg(long = "rotate", conflicts_with = "injected_fault")]
@@ -185,7 +185,8 @@ impl FaultOptions {
             has_fetch_daemons: seed % 4 == 1,
             is_staged: seed % 3 == 2,
             ..Workload::new_small(self.row_count, 8, self.duration_seconds, seed)
-        };
+        }
+        .with_lazy_clones(3);
         let schedule = match self.injected_fault {
             None if self.is_rotation => {
                 create_rotation_schedule(seed, self.voter_count, workload.get_duration())
@@ -201,6 +202,10 @@ impl FaultOptions {
         }
         if seed % 5 == 4 {
             settings.push(("cache_mib", 0));
+        }
+        if seed % 3 == 1 {
+            // The roots of lazy clones then expire between their commands, and are rebuilt.
+            settings.push(("root_retention_seconds", 0));
         }
         if seed % 13 >= 8 {
             // A clone that is a few commits behind then copies trees instead of replaying.

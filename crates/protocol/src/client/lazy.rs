@@ -4,14 +4,19 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, TimelineQuery, TimelineRecords};
 use anabranch_store::{Chunk, PackedChunks};
 use anabranch_tree::PathQuery;
+use serde::de::DeserializeOwned;
 
-use super::{RemoteClient, Result};
+use super::{RemoteClient, Result, Target};
 use crate::{
     ExpectedHistory, MAX_CHUNK_BATCH_LENGTH, MAX_QUERY_COUNT, MAX_ROOT_COUNT, RemoteError, Request,
     Root, RootId, RootRequest, Trace, TraceRequest,
 };
 
 impl RemoteClient {
+    fn call_reader<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
+        Ok(self.call(request, Target::Reader)?.reply)
+    }
+
     /// Returns a root of `branch`, which must continue `history`. A sync with
     /// [`crate::SyncRequest::root`] returns the same, together with the state of the branch.
     pub fn get_root(
@@ -32,12 +37,12 @@ impl RemoteClient {
             roots: roots.iter().take(MAX_ROOT_COUNT).cloned().collect(),
             queries: queries.iter().take(MAX_QUERY_COUNT).cloned().collect(),
         };
-        let mut result = self.call_any_node::<PackedChunks>(&request);
+        let mut result = self.call_reader::<PackedChunks>(&request);
         // A node that has joined or restarted may lack a root that another one retains.
         for _ in 1..self.url.get_addresses().len() {
             if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::RootExpired) {
-                self.router.lock().select_next_node();
-                result = self.call_any_node(&request);
+                self.router.lock().select_next_reader();
+                result = self.call_reader(&request);
             }
         }
         let packed = result?;
@@ -51,7 +56,7 @@ impl RemoteClient {
 
     /// Returns what the work of `request` reads. `branch` most likely has its entry.
     pub fn trace_work(&self, branch: &str, request: TraceRequest) -> Result<Trace> {
-        self.call_any_node(&Request::Trace {
+        self.call_reader(&Request::Trace {
             path: self.create_path(branch)?,
             request: request.into(),
         })
@@ -66,10 +71,6 @@ impl RemoteClient {
         queries: &[TimelineQuery],
     ) -> Result<Option<Vec<TimelineRecords>>> {
         let queries = queries.iter().take(MAX_QUERY_COUNT).cloned().collect();
-        self.call_any_node(&Request::ScanTimeline {
-            path: self.create_path(branch)?,
-            entry,
-            queries,
-        })
+        self.call_reader(&Request::ScanTimeline { path: self.create_path(branch)?, entry, queries })
     }
 }

@@ -6,23 +6,31 @@
 
 use std::time::{Duration, Instant};
 
+use rand::seq::IteratorRandom;
+
 const SILENT_NODE_DELAY: Duration = Duration::from_secs(1);
 /// A node stops naming a failed leader well within this time.
 const RELAY_DELAY: Duration = Duration::from_secs(1);
 /// The time after which the leader is tried directly again.
 const RELAY_DURATION: Duration = Duration::from_secs(30);
+/// Among this many nodes, a second connection costs a client more than its fetches cost the leader.
+const MAX_UNSPREAD_NODE_COUNT: usize = 3;
 
 /// The nodes that can answer a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Target {
     Leader,
     AnyNode,
+    /// Any node, for the fetches of a lazy clone, which are too many for the leader alone.
+    Reader,
 }
 
 pub(super) struct Router {
     addresses: Vec<String>,
     /// The index in `addresses` of the node that serves reads, and writes if no leader is known.
     current_index: usize,
+    /// The index of the node that serves fetches, if that is not the one that serves other reads.
+    reader_index: Option<usize>,
     leader: Option<String>,
     /// Each silent node, with the time until which it is avoided.
     silent_nodes: Vec<(String, Instant)>,
@@ -35,8 +43,11 @@ pub(super) struct Router {
 impl Router {
     pub fn new(addresses: &[String], leader: Option<String>) -> Self {
         let leader_index = addresses.iter().position(|address| Some(address) == leader.as_ref());
+        let follower_indexes = (0..addresses.len()).filter(|&index| Some(index) != leader_index);
+        let reader_index = follower_indexes.choose(&mut rand::rng());
         Self {
             addresses: addresses.to_vec(),
+            reader_index: reader_index.filter(|_| addresses.len() > MAX_UNSPREAD_NODE_COUNT),
             current_index: leader_index.unwrap_or_else(|| rand::random_range(0..addresses.len())),
             leader,
             silent_nodes: Vec::new(),
@@ -63,15 +74,18 @@ impl Router {
             return leader.clone();
         }
         let count = self.addresses.len();
-        let mut indexes = (0..count).map(|offset| (self.current_index + offset) % count);
+        let reader_index = self.reader_index.as_mut().filter(|_| target == Target::Reader);
+        let selected_index = reader_index.unwrap_or(&mut self.current_index);
+        let mut indexes = (0..count).map(|offset| (*selected_index + offset) % count);
         let usable_index = indexes.find(|&index| is_usable(&self.addresses[index]));
-        self.current_index = usable_index.unwrap_or(self.current_index);
-        self.addresses[self.current_index].clone()
+        *selected_index = usable_index.unwrap_or(*selected_index);
+        self.addresses[*selected_index].clone()
     }
 
-    /// Makes the next listed node serve reads.
-    pub fn select_next_node(&mut self) {
-        self.current_index = (self.current_index + 1) % self.addresses.len();
+    /// Makes the next listed node serve fetches.
+    pub fn select_next_reader(&mut self) {
+        let index = self.reader_index.as_mut().unwrap_or(&mut self.current_index);
+        *index = (*index + 1) % self.addresses.len();
     }
 
     pub fn record_success(&mut self, address: &str, target: Target) {
@@ -106,8 +120,10 @@ impl Router {
     pub fn record_failure(&mut self, address: &str, is_silent: bool) {
         self.leader.take_if(|leader| leader == address);
         self.relay.take_if(|(relay, _)| relay == address);
-        if self.addresses[self.current_index] == address {
-            self.select_next_node();
+        for index in self.reader_index.iter_mut().chain([&mut self.current_index]) {
+            if self.addresses[*index] == address {
+                *index = (*index + 1) % self.addresses.len();
+            }
         }
         if is_silent {
             self.silent_nodes.push((address.to_owned(), Instant::now() + SILENT_NODE_DELAY));
@@ -149,6 +165,23 @@ mod tests {
         assert_eq!(router.find_relay(Target::AnyNode), None);
         router.record_redirect("b:1", None);
         assert_eq!(router.find_relay(Target::Leader), None);
+    }
+
+    #[test]
+    fn fetches_leave_the_leader_only_among_more_than_three_nodes() {
+        assert_eq!(create_router("a:1").select_node(Target::Reader), "a:1");
+        let addresses = ["a:1", "b:1", "c:1", "d:1"].map(String::from);
+        let mut readers = std::collections::BTreeSet::new();
+        for _ in 0..200 {
+            let mut router = Router::new(&addresses, Some("a:1".into()));
+            router.record_success("a:1", Target::Leader);
+            let reader = router.select_node(Target::Reader);
+            assert_eq!(router.select_node(Target::AnyNode), "a:1");
+            router.record_failure(&reader, false);
+            assert_ne!(router.select_node(Target::Reader), reader);
+            readers.insert(reader);
+        }
+        assert!(readers.iter().eq(&addresses[1..]));
     }
 
     #[test]

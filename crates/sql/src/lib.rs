@@ -49,7 +49,9 @@ pub use evaluator::{
 };
 pub use extended::{Array, ExtendedType, Interval};
 pub use extension::{ExternalFunction, ExternalRows, ExternalTable, UsedColumns};
-pub use metered::{Script, ScriptEngine, ScriptFailure, ScriptOutput, ScriptStatement};
+pub use metered::{
+    MAX_SCRIPT_PROCESSOR_TIME, Script, ScriptEngine, ScriptFailure, ScriptOutput, ScriptStatement,
+};
 pub use operation_log::{LinkedCells, OperationLog, OperationRecorder, RowSource};
 pub use range_set::{MAX_RANGE_COUNT, RangeSet};
 pub use read_log::{ReadColumns, ReadLog};

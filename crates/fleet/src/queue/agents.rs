@@ -6,7 +6,6 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use parking_lot::Mutex;
 use postgres::{Client, Config, NoTls, Statement};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -73,12 +72,12 @@ pub fn run_agent(
     mut agent: impl Agent,
     index: usize,
     statements: &Statements,
-    ledger: &Mutex<Ledger>,
+    ledger: &Ledger,
 ) -> Result<()> {
     let name = format_agent_name(index);
     let recover = |agent: &mut dyn Agent| {
         ensure!(statements.close.is_some(), "an attempt of {name} failed without a fault");
-        ledger.lock().failed_attempt_count += 1;
+        ledger.add_failed_attempt();
         let find_own = || agent.recover(statements.find_own, &name);
         retry_until(get_time() + RECOVERY_TIMEOUT, RECOVERY_INTERVAL, find_own)
     };
@@ -91,7 +90,7 @@ pub fn run_agent(
             Attempt::Interrupted if let Some(id) = recover(&mut agent)? => id,
             Attempt::Interrupted => continue,
         };
-        ledger.lock().claims.push(Claim { agent: index, id, start, end: get_time() });
+        ledger.add_claim(Claim { agent: index, id, start, end: get_time() });
         while let Some(sql) = statements.close
             && let Attempt::Interrupted = agent.close_issue(sql, id)?
             && recover(&mut agent)?.is_some()
@@ -206,7 +205,7 @@ pub fn run_python_agents(
     directory: &Path,
     indexes: &[usize],
     statements: &Statements,
-    ledger: &Mutex<Ledger>,
+    ledger: &Ledger,
 ) -> Result<()> {
     #[derive(Deserialize)]
     #[serde(rename_all = "snake_case")]
@@ -223,8 +222,8 @@ pub fn run_python_agents(
     for line in BufReader::new(process.child.stdout.take().context("Python has no stdout")?).lines()
     {
         match serde_json::from_str(&line?)? {
-            Event::Claim(claim) => ledger.lock().claims.push(claim),
-            Event::FailedAttempt => ledger.lock().failed_attempt_count += 1,
+            Event::Claim(claim) => ledger.add_claim(claim),
+            Event::FailedAttempt => ledger.add_failed_attempt(),
         }
     }
     let status = process.wait_for_exit()?;

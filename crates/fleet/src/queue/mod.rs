@@ -2,19 +2,20 @@
 
 mod agents;
 mod check;
+mod ledger;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::Value;
 
 use self::agents::{CommandAgent, Statements, WireAgent, run_agent, run_python_agents};
-use self::check::{Claim, check_claims, format_issue_insert};
+use self::check::{check_claims, format_issue_insert};
+use self::ledger::Ledger;
 use crate::cluster::Cluster;
-use crate::driver::{DirectoryOptions, Progress, RunDirectories, join_thread, run_concurrently};
+use crate::driver::{DirectoryOptions, RunDirectories, join_thread, run_concurrently};
 use crate::postgres_peer::{PostgresAddress, query_value, start_server};
 use crate::product::{BULK_TIMEOUT, Product, convert_path};
 use crate::report::Distribution;
@@ -101,23 +102,15 @@ impl std::fmt::Display for QueueReport {
     }
 }
 
-/// What the agents have been told.
-#[derive(Default)]
-struct Ledger {
-    claims: Vec<Claim>,
-    failed_attempt_count: u64,
-}
-
-impl Ledger {
-    fn into_report(self) -> QueueReport {
-        let start = self.claims.iter().map(|claim| claim.start).min().unwrap_or_default();
-        let end = self.claims.iter().map(|claim| claim.end).max().unwrap_or_default();
-        QueueReport {
-            claims_per_second: self.claims.len() as f64 / convert_to_seconds(end - start),
-            failed_attempt_count: self.failed_attempt_count,
-            latency: Distribution::new(self.claims.iter().map(|it| it.end - it.start).collect()),
-            node_microseconds_per_claim: None,
-        }
+fn create_report(ledger: &Ledger) -> QueueReport {
+    let claims = ledger.list_claims();
+    let start = claims.iter().map(|claim| claim.start).min().unwrap_or_default();
+    let end = claims.iter().map(|claim| claim.end).max().unwrap_or_default();
+    QueueReport {
+        claims_per_second: claims.len() as f64 / convert_to_seconds(end - start),
+        failed_attempt_count: ledger.get_failed_attempt_count(),
+        latency: Distribution::new(claims.iter().map(|it| it.end - it.start).collect()),
+        node_microseconds_per_claim: None,
     }
 }
 
@@ -133,7 +126,9 @@ pub fn measure_queue(options: &QueueOptions, product: &Product) -> Result<QueueR
     let mut cluster = Cluster::start_with_tls(product, &directories, &options.addresses)?;
     let founder = create_database(options, &cluster, &directories)?;
     let clones = create_clones(options, &cluster, &directories)?;
-    let (ledger, is_finished) = (Mutex::<Ledger>::default(), AtomicBool::new(false));
+    // The last issues wait for the faults, however long the rollout takes.
+    let ledger = Ledger::new(options.has_faults.then_some(options.issue_count * 3 / 4));
+    let is_finished = AtomicBool::new(false);
     let start_seconds = cluster.list_cpu_seconds();
     std::thread::scope(|scope| {
         let agents = scope.spawn(|| {
@@ -141,21 +136,26 @@ pub fn measure_queue(options: &QueueOptions, product: &Product) -> Result<QueueR
             is_finished.store(true, Ordering::Relaxed);
             result
         });
-        let wait_for_share = |third_count: usize| {
-            while ledger.lock().claims.len() < options.issue_count * third_count / 3 {
+        let wait_for_claims = |claim_count: usize| {
+            while ledger.get_claim_count() < claim_count {
                 ensure!(!is_finished.load(Ordering::Relaxed), "the agents have ended early");
                 sleep_for(MILLISECOND)?;
             }
             Ok(())
         };
         let mut inject_faults = || {
-            wait_for_share(1)?;
+            wait_for_claims(options.issue_count / 3)?;
             founder.execute_command(&["push", "--upgrade"])?;
-            wait_for_share(2)?;
-            ensure!(!is_finished.load(Ordering::Relaxed), "the rollout outlasted the queue");
-            cluster.restart_leader(LEADER_DOWNTIME, Progress::default())
+            wait_for_claims(options.issue_count * 2 / 3)?;
+            let leader = cluster.find_leader()?;
+            ledger.remove_claim_limit();
+            wait_for_claims(ledger.get_claim_count() + 1)?;
+            cluster.nodes[leader].kill_process();
+            sleep_for(LEADER_DOWNTIME)?;
+            cluster.start_nodes()
         };
         let faults = if options.has_faults { inject_faults() } else { Ok(()) };
+        ledger.remove_claim_limit();
         join_thread(agents).and(faults)
     })?;
     let used_seconds = cluster.list_cpu_seconds().into_iter().zip(start_seconds);
@@ -164,15 +164,14 @@ pub fn measure_queue(options: &QueueOptions, product: &Product) -> Result<QueueR
     let path = directories.work.path().join("final-clone");
     let reader = cluster.client.create_clone(&cluster.database_url, &path, None)?;
     let json: Value = reader.query_json(&["sql", FINAL_QUERY], BULK_TIMEOUT)?;
-    let ledger = ledger.into_inner();
     check_claims(
         options,
-        &ledger.claims,
+        &ledger.list_claims(),
         &serde_json::from_value::<Vec<_>>(json["rows"].clone())?,
     )?;
     let microseconds = node_seconds * SECOND as f64 / options.issue_count as f64;
     let node_microseconds_per_claim = (!options.has_faults).then_some(microseconds);
-    Ok(QueueReport { node_microseconds_per_claim, ..ledger.into_report() })
+    Ok(QueueReport { node_microseconds_per_claim, ..create_report(&ledger) })
 }
 
 /// Returns the clone that has pushed the issues, and has then applied the rollout locally.
@@ -223,7 +222,7 @@ fn create_clones(
 fn run_agents(
     options: &QueueOptions,
     clones: &[(PathBuf, Product)],
-    ledger: &Mutex<Ledger>,
+    ledger: &Ledger,
 ) -> Result<()> {
     let (statements, indexes) = (&Statements::new(options, ""), 0..options.agent_count);
     match options.interface {
@@ -247,11 +246,7 @@ fn run_agents(
     }
 }
 
-fn run_wire_agents(
-    agents: Vec<WireAgent>,
-    statements: &Statements,
-    ledger: &Mutex<Ledger>,
-) -> Result<()> {
+fn run_wire_agents(agents: Vec<WireAgent>, statements: &Statements, ledger: &Ledger) -> Result<()> {
     let agents = agents.into_iter().enumerate();
     run_concurrently(
         agents.map(|(index, agent)| move || run_agent(agent, index, statements, ledger)),
@@ -268,11 +263,11 @@ fn measure_postgres(options: &QueueOptions, address: PostgresAddress) -> Result<
     }
     let connect = |_| address.connect_to_primary().map(WireAgent::from_client);
     let agents = (0..options.agent_count).map(connect).collect::<Result<_>>()?;
-    let ledger = Mutex::default();
+    let ledger = Ledger::new(None);
     run_wire_agents(agents, &Statements::new(options, " FOR UPDATE SKIP LOCKED"), &ledger)?;
     let rows = query_value(&mut client, &format!("SELECT json_agg(it) FROM ({FINAL_QUERY}) it"))?;
-    let (rows, ledger): (Vec<_>, Ledger) = (serde_json::from_str(&rows)?, ledger.into_inner());
+    let rows: Vec<_> = serde_json::from_str(&rows)?;
     query_value(&mut client, "DROP TABLE issues")?;
-    check_claims(options, &ledger.claims, &rows).context("PostgreSQL")?;
-    Ok(ledger.into_report())
+    check_claims(options, &ledger.list_claims(), &rows).context("PostgreSQL")?;
+    Ok(create_report(&ledger))
 }

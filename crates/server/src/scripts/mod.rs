@@ -14,7 +14,7 @@ use anabranch_protocol::{
     BranchPath, DatabaseId, Failure, MAX_SCRIPT_COUNT, MAX_SCRIPT_MESSAGE_LENGTH, ScriptRequest,
     ScriptStatus,
 };
-use anabranch_sql::ScriptFailure;
+use anabranch_sql::{MAX_SCRIPT_PROCESSOR_TIME, ScriptFailure};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 pub(crate) use self::round::ScriptRunner;
@@ -28,7 +28,7 @@ use crate::state::State;
 /// How long a round first waits for one script. That doubles after each overrun, up to the maximum.
 const MIN_SCRIPT_TIMEOUT: Duration = Duration::from_millis(10);
 /// Above the processor time that the budget of a script allows.
-const MAX_SCRIPT_TIMEOUT: Duration = Duration::from_millis(320);
+const MAX_SCRIPT_TIMEOUT: Duration = MAX_SCRIPT_PROCESSOR_TIME.saturating_mul(2);
 /// How long a request may take in all its rounds. Its client then repeats it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -38,7 +38,7 @@ pub(crate) struct ScriptCall {
     /// The database that the request has been checked against.
     pub database_id: DatabaseId,
     pub authorization: Authorization,
-    pub request: ScriptRequest,
+    pub request: Arc<ScriptRequest>,
     pub _reservation: Reservation,
 }
 
@@ -66,7 +66,7 @@ pub(crate) async fn process_scripts(
     state: &State,
     call: ScriptCall,
 ) -> Result<ScriptStatus> {
-    let ScriptRequest { scripts, author, .. } = &call.request;
+    let ScriptRequest { scripts, author, .. } = &*call.request;
     check_limit("scripts", scripts.len(), MAX_SCRIPT_COUNT)?;
     for text in scripts.iter().map(|(_, message)| message).chain([author]) {
         check_limit("bytes of a message or an author", text.len(), MAX_SCRIPT_MESSAGE_LENGTH)?;

@@ -79,7 +79,11 @@ impl ScriptRunner {
                     Ok(_) if outcomes.len() == job.call.request.scripts.len() => {
                         Ok(JobOutcome::Decided(ScriptStatus::Finished(outcomes)))
                     }
-                    Ok(overrun) => Ok(JobOutcome::Unfinished(overrun.take())),
+                    // The job continues at once. Its last round commits only after this one.
+                    Ok(overrun) => {
+                        job.reply.send(Ok(JobOutcome::Unfinished(overrun.take()))).ok();
+                        continue;
+                    }
                 };
                 round.add_result(job.reply, outcome);
             }
@@ -97,7 +101,7 @@ impl ScriptRunner {
     ) -> Result<Option<oneshot::Receiver<Overrun>>> {
         let branch = &round.state.get_log(path)?.branch;
         let tasks = Vec::from_iter(jobs.iter().flat_map(|job| job.list_tasks(branch)));
-        let token_ids = Vec::from_iter(tasks.iter().map(|it| it.call.authorization.token.id));
+        let token_ids = Vec::from_iter(tasks.iter().map(|it| it.token_id));
         let BatchResults { results, mut overrun } =
             self.workers.run_tasks(branch, tasks, last_start_time)?;
         let result_count = results.len();
@@ -143,7 +147,8 @@ impl OpenJob {
         (self.outcomes.len()..call.request.scripts.len()).map(move |index| {
             let known = known_failure.as_ref().filter(|(failed_index, _)| *failed_index == index);
             let failure = version_failure.as_ref().or(known.map(|(_, failure)| failure)).cloned();
-            Task { call: Arc::clone(call), index, timeout: *timeout, failure }
+            let (request, token_id) = (Arc::clone(&call.request), call.authorization.token.id);
+            Task { request, token_id, index, timeout: *timeout, failure }
         })
     }
 }

@@ -9,13 +9,12 @@ use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Commit, CommitContent, CommitSeries, History};
-use anabranch_protocol::ScriptOutcome;
+use anabranch_protocol::{ScriptOutcome, ScriptRequest};
 use anabranch_sql::{ScriptEngine, ScriptFailure, SqlError, Transaction};
 use anabranch_tree::DeltaScope;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
-use super::ScriptCall;
 use crate::clock::get_wall_time;
 use crate::error::{Result, ServerError};
 use crate::task::catch_panic;
@@ -28,9 +27,10 @@ const STACK_BYTES: usize = 8 << 20;
 /// The end of a script that its round did not wait for: its index and its failure, if it exceeded a limit.
 pub(crate) type Overrun = Option<(usize, ScriptFailure)>;
 
-/// One script of a call.
+/// One script of a request.
 pub(super) struct Task {
-    pub call: Arc<ScriptCall>,
+    pub request: Arc<ScriptRequest>,
+    pub token_id: u64,
     pub index: usize,
     pub timeout: Duration,
     /// The outcome, if it is known without running the script.
@@ -171,7 +171,7 @@ fn run_task(engine: &mut ScriptEngine, series: &mut CommitSeries, task: &Task) -
     if let Some(failure) = &task.failure {
         return Ok((Err(failure.clone()), None));
     }
-    let (request, nonce) = (&task.call.request, rand::random::<u64>());
+    let (request, nonce) = (&task.request, rand::random::<u64>());
     let ((script, message), time) =
         (&request.scripts[task.index], get_wall_time().as_micros() as i64);
     let salt = [&request.id.clone.0[..], &nonce.to_le_bytes()].concat();
@@ -193,4 +193,52 @@ fn convert_script_error(error: SqlError) -> Result<ScriptFailure> {
         return Err(ServerError::create_unavailable(error.to_string()));
     }
     Ok(error.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_protocol::{CloneId, RequestId};
+    use anabranch_sql::{Script, ScriptStatement, Statement};
+    use anabranch_store::MemoryStore;
+    use anabranch_tree::{BulkContext, NodeStore};
+
+    use super::*;
+
+    const LONG_TIMEOUT: Duration = Duration::from_secs(600);
+
+    fn create_task(sql: &str, timeout: Duration) -> Task {
+        let statement = ScriptStatement::new(&Statement::parse(sql).unwrap(), Vec::new()).unwrap();
+        let script = Script { statements: vec![statement], expected_row_count: None };
+        let request = ScriptRequest {
+            id: RequestId { clone: CloneId::default(), sequence: 0, nonce: 0 },
+            last_entry: Default::default(),
+            is_repeated: false,
+            version: Default::default(),
+            chain_hash: Default::default(),
+            author: String::new(),
+            scripts: vec![(script, String::new())],
+        };
+        Task { request: request.into(), token_id: 1, index: 0, timeout, failure: None }
+    }
+
+    #[test]
+    fn round_gets_the_results_before_a_slow_script_and_does_not_wait_for_it() {
+        let nodes = NodeStore::new(Arc::new(MemoryStore::default()));
+        let mut pool = WorkerPool::new(&History::new(BulkContext::new(&nodes)));
+        let endless =
+            "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT max(i) FROM n";
+        let quick = || create_task("SELECT 1", LONG_TIMEOUT);
+        let mut run_tasks = |tasks| {
+            pool.run_tasks(&Branch::default(), tasks, Instant::now() + LONG_TIMEOUT).unwrap()
+        };
+        // A round that is descheduled for the whole script finds it finished, which is correct too.
+        let BatchResults { results, overrun } = (0..100)
+            .map(|_| run_tasks(vec![quick(), create_task(endless, Duration::ZERO), quick()]))
+            .find(|batch| batch.overrun.is_some())
+            .unwrap();
+        assert!(matches!(&results[..], [Ok((Ok(_), None))]));
+        assert_eq!(run_tasks(vec![quick(), quick()]).results.len(), 2);
+        let failure = overrun.unwrap().blocking_recv().unwrap();
+        assert!(matches!(failure, Some((0, ScriptFailure::Other(ErrorCode::Limit, _)))));
+    }
 }

@@ -117,7 +117,7 @@ impl SyncHandler {
         })?;
         if let Some(request) = scripts {
             check_limit("commits beside scripts", commits.len(), 0)?;
-            let (path, request) = (scope.path.clone(), *request);
+            let (path, request) = (scope.path.clone(), request.into());
             let call =
                 ScriptCall { path, database_id, authorization, request, _reservation: reservation };
             return self.handle_scripts(&state, scope, &clone, call).await;

@@ -10,15 +10,16 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::SqlError;
 
 /// The budget of one script.
-const UNIT_COUNT: u64 = 4_000_000;
+const UNIT_COUNT: u64 = 1_000_000;
 /// Instructions that only compare or measure long values allocate nothing, so the count alone bounds
-/// them too loosely. No script of short values reaches this within its count.
-const MAX_PROCESSOR_TIME: Duration = Duration::from_millis(200);
+/// them too loosely. No script of short values reaches this within its count, even in a debug build.
+pub const MAX_SCRIPT_PROCESSOR_TIME: Duration =
+    Duration::from_millis(if cfg!(debug_assertions) { 200 } else { 50 });
 
 const READ_ROW_UNIT_COUNT: u64 = 16;
 const LOOKUP_UNIT_COUNT: u64 = 100;
 /// It covers the merge and the replication of the row, and allows fewer than 1,000 rows.
-const WRITTEN_ROW_UNIT_COUNT: u64 = 4000;
+const WRITTEN_ROW_UNIT_COUNT: u64 = 1000;
 const BYTES_PER_UNIT: u64 = 8;
 
 /// The length of a text or blob that an expression reads or computes.
@@ -76,7 +77,7 @@ pub(super) fn run_with_budget<T>(
 ) -> Result<T, SqlError> {
     BUDGET.set(Some(Budget {
         remaining_count: Some(UNIT_COUNT),
-        deadline: get_processor_time() + MAX_PROCESSOR_TIME,
+        deadline: get_processor_time() + MAX_SCRIPT_PROCESSOR_TIME,
         fails_allocations: false,
         connection: std::ptr::null_mut(),
     }));
@@ -127,7 +128,7 @@ pub(crate) fn charge_fetched_row(row: Option<&[Value]>) -> Result<(), SqlError> 
 
 /// Every node and every clone stores the bytes of a written row, so they cost more than memory.
 pub(crate) fn charge_written_row(byte_count: usize) -> Result<(), SqlError> {
-    charge_work(WRITTEN_ROW_UNIT_COUNT + 2 * byte_count as u64)
+    charge_work(WRITTEN_ROW_UNIT_COUNT + byte_count as u64)
 }
 
 pub(crate) fn charge_lookups(row_count: usize) -> Result<(), SqlError> {

@@ -75,7 +75,7 @@ fn charge_regex(pattern: &[u8]) -> Result<u64, SqlError> {
         let text = String::from_utf8_lossy(pattern);
         for size in REGEX_SIZES {
             // The parser builds a set of ranges for each class, whatever the limit on the size.
-            charge_work(size + 1000 * pattern.len() as u64)?;
+            charge_work(size / 2 + 500 * pattern.len() as u64)?;
             let result = RegexBuilder::new(&text).size_limit(size as usize).build();
             if !matches!(result, Err(regex::Error::CompiledTooBig(_))) {
                 (*last_pattern, *last_size) = (pattern.to_vec(), size);

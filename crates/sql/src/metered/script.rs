@@ -19,7 +19,7 @@ const MAX_PARAMETER_BYTES: usize = 512 << 10;
 const MAX_RESULT_BYTES: usize = 64 << 10;
 /// The number of characters that a failure keeps of its message, which can quote any value.
 const MAX_MESSAGE_LENGTH: usize = 2000;
-const STATEMENT_UNIT_COUNT: u64 = 2000;
+const STATEMENT_UNIT_COUNT: u64 = 500;
 
 /// One statement of a [`Script`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

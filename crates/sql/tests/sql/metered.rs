@@ -41,7 +41,7 @@ fn run_script(
 
 #[test]
 fn each_kind_of_unbounded_work_exceeds_the_budget() {
-    let database = create_database(300_000);
+    let database = create_database(100_000);
     let mut engine = ScriptEngine::new(database.nodes.clone());
     let long = |character: char| format!("printf('%.200000c', '{character}')");
     let (long_a, long_b) = (long('a'), long('b'));
@@ -93,13 +93,14 @@ fn budget_allows_a_queue_without_an_index_and_a_few_hundred_writes() {
     let database = create_database(20_000);
     let mut engine = ScriptEngine::new(database.nodes.clone());
     let script = "UPDATE issues SET owner = 'ada'
-        WHERE id IN (SELECT id FROM issues WHERE owner IS NULL ORDER BY rank LIMIT 1) RETURNING id;
-        UPDATE issues SET owner = 'bob' WHERE id <= 300";
+        WHERE id IN (SELECT id FROM issues WHERE owner IS NULL ORDER BY rank LIMIT 1) RETURNING id";
     let output = run_script(&mut engine, &database, script).unwrap();
     assert_eq!(
         (output.changed_row_count, &output.results[0].rows),
-        (301, &vec![vec![20_000.into()]])
+        (1, &vec![vec![20_000.into()]])
     );
+    let script = "UPDATE issues SET owner = 'bob' WHERE id <= 500";
+    assert_eq!(run_script(&mut engine, &database, script).unwrap().changed_row_count, 500);
 }
 
 #[test]

@@ -305,7 +305,7 @@ fn record_settlement(
         exchange.report.acknowledged_commits.push(claim.commit.id());
         exchange.update.record_claim_acceptance()?;
     } else {
-        exchange.update.state.claim_in_doubt = None;
+        exchange.has_discarded_claim |= exchange.update.state.claim_in_doubt.take().is_some();
     }
     Ok(accepted)
 }

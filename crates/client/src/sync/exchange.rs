@@ -63,6 +63,8 @@ pub(super) struct Exchange<'a> {
     sent_work_versions: BTreeSet<SchemaVersion>,
     /// Whether another process has changed the clone during the operation.
     pub has_seen_change: bool,
+    /// Whether the operation has learned that the remote will never accept the clone's claim.
+    pub has_discarded_claim: bool,
 }
 
 impl<'a> Exchange<'a> {
@@ -84,6 +86,7 @@ impl<'a> Exchange<'a> {
             lock_policy,
             restart_count: 0,
             has_seen_change: false,
+            has_discarded_claim: false,
         })
     }
 

@@ -1,8 +1,14 @@
 //! A sync that follows the remote's upgrades.
 
-use super::{SyncReport, sync_branch};
+use std::cell::Cell;
+
+use itertools::Itertools;
+
+use super::exchange::Exchange;
+use super::scripts::settle_request;
+use super::{SyncReport, push_and_pull, run_command};
 use crate::connections::ConnectionCache;
-use crate::storage::CloneStorage;
+use crate::storage::{CloneStorage, Update};
 use crate::upgrade::migrate_clone;
 use crate::{ConflictPolicy, Error, MigrateReport, MigrationSource, Result, VersionError};
 
@@ -14,27 +20,58 @@ pub(crate) fn migrate_and_sync(
     remote: Option<&str>,
     policy: ConflictPolicy,
 ) -> Result<(MigrateReport, SyncReport)> {
-    let (mut migration, mut earlier) = (MigrateReport::default(), SyncReport::default());
+    let (mut migration, mut total) = (MigrateReport::default(), SyncReport::default());
     let result = loop {
-        let result = sync_branch(storage, connections, remote, policy);
-        let error = match result.map_err(|error| earlier.take_resolution(error)) {
+        let (result, progress) = attempt_sync(storage, connections, remote, policy);
+        let error = match result {
             Ok(report) => break Ok(report),
+            Err(Error::AfterResolution { cause, .. }) => *cause,
             Err(error) => error,
         };
+        total = progress.report.prepend_report(total);
         let Error::SchemaVersion(VersionError::Older { local, .. }) = error else {
             break Err(error);
         };
-        match migrate_from_remote(storage, connections, remote) {
+        let result = migrate_from_remote(storage, connections, remote);
+        // The version error would have told the caller, and no later command does.
+        if progress.has_discarded_claim {
+            break Err(Error::ClaimLost("the remote was upgraded before it received it".into()));
+        }
+        match result {
             Ok(report) if report.schema_version > local => migration.append_report(report),
             Ok(_) => break Err(error),
             Err(error) => break Err(error),
         }
     };
-    let mut report = result.map_err(|error| earlier.add_resolution_to(error))?;
-    report.resolved_conflict_count += earlier.resolved_conflict_count;
-    report.writes.discarded.splice(..0, earlier.writes.discarded);
+    let report = result.map_err(|error| total.add_resolution_to(error))?.prepend_report(total);
     migration.schema_version = storage.load_workspace()?.get_version();
     Ok((migration, report))
+}
+
+/// What a sync has done before it failed.
+#[derive(Default)]
+struct SyncProgress {
+    report: SyncReport,
+    has_discarded_claim: bool,
+}
+
+fn attempt_sync(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    remote: Option<&str>,
+    policy: ConflictPolicy,
+) -> (Result<SyncReport>, SyncProgress) {
+    let progress = Cell::default();
+    let steps = |exchange: &mut Exchange| {
+        push_and_pull(exchange, policy).inspect_err(|_| {
+            let (report, has_discarded_claim) =
+                (exchange.report.clone(), exchange.has_discarded_claim);
+            progress.set(SyncProgress { report, has_discarded_claim });
+        })
+    };
+    let sync = |update| run_command(update, connections, remote, steps);
+    let result = Update::begin(storage).and_then(|it| settle_request(it, connections, sync));
+    (result, progress.into_inner())
 }
 
 fn migrate_from_remote(
@@ -62,21 +99,15 @@ impl MigrateReport {
 }
 
 impl SyncReport {
-    /// Adds the resolution that `error` reports, if there is one, and returns its cause.
-    fn take_resolution(&mut self, error: Error) -> Error {
-        let Error::AfterResolution {
-            resolved_conflict_count,
-            discarded_writes,
-            accepted_losses,
-            cause,
-        } = error
-        else {
-            return error;
-        };
-        self.resolved_conflict_count += resolved_conflict_count;
-        self.writes.discarded.extend(discarded_writes);
-        self.writes.accepted_losses.extend(accepted_losses);
-        *cause
+    /// Returns this report with what an `earlier` sync has pushed, pulled and resolved.
+    fn prepend_report(mut self, mut earlier: Self) -> Self {
+        let commits = earlier.acknowledged_commits.into_iter().chain(self.acknowledged_commits);
+        self.acknowledged_commits = commits.unique().collect();
+        self.pulled_commit_count += earlier.pulled_commit_count;
+        self.resolved_conflict_count += earlier.resolved_conflict_count;
+        self.dropped_rows.splice(..0, earlier.dropped_rows);
+        earlier.writes.append_listing(self.writes);
+        Self { writes: earlier.writes, ..self }
     }
 
     /// Returns `cause` together with what the policy has resolved before it.

@@ -6,7 +6,9 @@ use anabranch_client::{
     CommitMode, ConflictPolicy, Connection, Error, ErrorCode, Options, SchemaVersion, Side,
 };
 
-use crate::support::{INCREMENT, Remote, TestClone, assert_converged, assert_fails, format_rows};
+use crate::support::{
+    INCREMENT, Remote, TestClone, assert_converged, assert_fails, copy_directory, format_rows,
+};
 
 const TAKE_ISSUE: &str = "UPDATE issues SET assignee = $1
     WHERE id = (SELECT min(id) FROM issues WHERE assignee IS NULL) RETURNING id";
@@ -124,4 +126,31 @@ fn sync_that_migrates_delivers_late_commits_with_its_policy() {
     assert_eq!(report.resolved_conflict_count, 1);
     assert_converged(&remote, &[&clone, &admin]);
     assert_eq!(admin.query("SELECT title, comment_count FROM issues"), "new|1, late|0");
+}
+
+#[test]
+fn sync_that_migrates_reports_the_outcome_of_a_claim_in_doubt() {
+    for has_arrived in [false, true] {
+        let mut remote = Remote::start_tracker();
+        let clone = remote.create_clone("clone");
+        remote.cluster.stop_node(0);
+        let options = Options { retry_timeout: Some(Duration::ZERO), ..remote.get_options() };
+        let claim = "UPDATE issues SET assignee = 'ada' WHERE id = 'a'";
+        assert_fails(remote.open_clone("clone", options).claim(claim), ErrorCode::Unavailable);
+        remote.cluster.start_node(0);
+        if has_arrived {
+            copy_directory(clone.get_directory(), &remote.get_path("copy"));
+            remote.open_clone("copy", remote.get_options()).sync();
+        }
+        remote.upgrade_to(2);
+        match clone.migrate_and_sync(None, ConflictPolicy::Stop) {
+            Ok((_, report)) if has_arrived => assert_eq!(report.acknowledged_commits.len(), 1),
+            result => {
+                assert!(!has_arrived && matches!(result, Err(Error::ClaimLost(_))), "{result:?}")
+            }
+        }
+        clone.sync();
+        let expected = if has_arrived { "ada" } else { "NULL" };
+        assert_eq!(clone.query("SELECT assignee FROM issues WHERE id = 'a'"), expected);
+    }
 }

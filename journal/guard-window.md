@@ -29,7 +29,7 @@ So the plan's lookup of `E` for a whole version was not needed. The window grows
 | An incoming commit amends a write, or has missed an amendment | The prefixes of the amending commit and of the newest writes to the key. Retracting one of two removals exposes an update that only it had |
 | That changes a status | Also the prefix of the amended commit |
 
-Each extension was switched off in turn. The oracle noticed none in 600 histories of its `resolutions` mix. A fixed history in
+Each extension was switched off in turn. The oracle noticed none in 600 histories of its `resolutions` mix, and [a later generator](merge-oracle.md#testing-the-window) notices most. A fixed history in
 [guard.rs](../crates/history/tests/history/guard.rs) fails without the prefix of the amended commit. Its first version did not: it
 ended with a plain delete, which the evaluation cannot combine with an update either. For that reason the prefixes of the newest
 key writes only let the conflict name the update. The prefix of the amending commit has only an argument: a confirmation is a

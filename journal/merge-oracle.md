@@ -56,11 +56,37 @@ These are corrections of the rules, made in the oracle and in its checker.
 | A late commit deletes a row that the migration drops, and another inserts it again with equal values. Nothing differs from the publication | A dropped row must have the writes *or the values* that it had then |
 | A newer commit deletes a group, and a late commit deletes its last member | A plain delete merges if its migrated row is gone and has not moved |
 | A late commit changes the sum of a group that a newer commit has deleted | That conflicts, as in 0.2.0. The model had merged it |
-| Late commits change a converted reference and change it back, and a newer commit writes it | A converted reference is a computed cell, so only a changed value conflicts |
+| Late commits change a converted reference and change it back, and a newer commit writes it | A converted reference is a computed cell, so only a changed value conflicts. [This was wrong](bug-guard-misses-passed-references.md), and is undone |
 | A user reverts an insert that a merge has renumbered | The revert discards the copy, as in 0.2.0. The model refused it |
 
 One more rule changed for the engine too: two concurrent reinserts of a row conflict even if they are equal, because merging them doubled a `SUM`.
 [The histories that still differ](bug-open-oracle-histories.md) have their own page.
+
+These corrections followed from minimizing every history that differed. In each, the engine followed the manual and lost nothing.
+
+| Counterexample | Change |
+|---|---|
+| A late update of an issue leaves the value of its ranked copy as it was, or a revert gives the copy the value that a newer update wrote (hostile 8102, 28603 and 13 more) | The cells of a copy without lineage are computed cells, so only their values are compared. The oracle had followed the source's writes |
+| Two clones delete a group, and only one had its present sum (hostile 10754) | The deleting authors must *together* have had the values. The oracle had required it of each |
+| One clone deletes two joined inserts, and another deletes the one that it had and had updated (short windows 1646) | Both count as removals of one row |
+| A clone migrates on old rows and deletes a row that the published cleanup drops after an update (hostile 53233) | The delete merges, since the row is absent either way. The checker counts the dropped row as deleted |
+| A `MAX` write is reverted, a lower one follows, and the revert is reverted (resolutions 19793) | The later write stands. The checker had taken the two for concurrent |
+
+## Testing the window
+
+With each extension of [the guard's window](guard-window.md) switched off, the first four generators noticed nothing in 600 histories. Their clones sync rarely, so the window
+nearly always starts at the beginning of the log. `Mix::SHORT_WINDOWS` has two keys, and its clones sync after most commits.
+
+| Switched off | Failures that it adds in 3,000 histories |
+|---|---|
+| Every extension for a key | More than 100 |
+| The prefix of an amended commit | 24 |
+| The same for references | 19 |
+| Reading back to an amended write | More than 300 |
+| Checking earlier writes against older versions after a change of status | 1 |
+| The prefix of the amending commit, that of the newest key writes, or the start of the version for migrated references | None, also in 9,000 more |
+
+The last three rest on their arguments alone. The new generator also found at once that the automatic renumbering discarded a user's delete.
 
 ## What failed
 

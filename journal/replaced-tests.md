@@ -276,3 +276,14 @@ histories of `ours_discards_write_after_set_null`, `ours_restores_row_without_re
 | Test | Before | Now | Rule |
 |---|---|---|---|
 | `retired_parent_blocks_branch_merge`, `our_side_of_a_branch_merge_retracts_the_child_of_an_undeliverable_parent` | `merge --on-conflict ours` finishes | It stops at the child, and `resolve --ours` gives the same rows. That is one more stop than in 0.2.0 | An unattended `ours` stops at a foreign key conflict that its own choice reveals |
+
+## Stops that ordinary work no longer meets
+
+No second model has checked these.
+
+| Test | Before | Now | Rule |
+|---|---|---|---|
+| history `guard::delete_conflicts_with_the_delete_of_a_later_row` | A conflict | It merges to no row. The renamed test also requires the conflict if the first row was moved | Deletes merge |
+| `copied_rows::revert_of_a_superseded_delete_is_refused`, `duplicates::later_writes_of_each_side_apply_to_its_own_row` | A stop between two deletes, and then the final rows | The same rows without that stop | Deletes merge |
+| `replaced_parents::child_conflicts_with_the_replacement_of_a_parent_that_has_no_primary_key`, `reinserted_parents::child_conflicts_with_another_row_after_a_retraction_without_a_primary_key` | An identical `REPLACE` made another row | A delete and an insert make it, with the same assertions | An identical `REPLACE` is no write |
+| Script `replace_of_keyless_parent_conflicts_with_child` | The same | Its `REPLACE` changes a value. `identical_replace_of_keyless_parent_keeps_child` has the former history and requires a merge | The same |

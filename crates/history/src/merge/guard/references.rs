@@ -247,7 +247,7 @@ impl ReferenceCheck<'_> {
         keys.visit_migrated(self.child.id, &mut |key| {
             if let Some(reference) = self.find_reference(key)?
                 && !cache.get_or_compute(&reference.parent, || self.is_base_parent(&reference))?
-                && self.is_new_base_reference(&reference)?
+                && self.is_new_base_reference(&reference.child)?
             {
                 self.check_reference(&reference)?;
             }
@@ -276,7 +276,7 @@ impl ReferenceCheck<'_> {
             for key in find_children(usize::MAX)? {
                 let child = self.create_cells(child.id, &key, &foreign_key.columns);
                 let reference = Reference { child, parent: cells.clone(), values: values.clone() };
-                if !is_logged || self.is_new_base_reference(&reference)? {
+                if !is_logged || self.is_new_base_reference(&reference.child)? {
                     self.check_reference(&reference)?;
                 }
             }
@@ -289,28 +289,28 @@ impl ReferenceCheck<'_> {
         keys.visit_migrated(parent.id, &mut |key| check_parent(key, false))
     }
 
-    /// Returns whether the incoming commits have written the sources of `reference`, or have otherwise made
-    /// the migration produce it, as when they keep it from dropping the child.
-    fn is_new_base_reference(&self, Reference { child, values, .. }: &Reference) -> Result<bool> {
-        let rows = self.check.rows;
+    /// Returns whether the incoming commits have written the sources of the reference `child`, or have
+    /// otherwise changed it in the base, as when they keep a migration from dropping the row.
+    fn is_new_base_reference(&self, child: &Cells) -> Result<bool> {
         Ok(self.has_incoming_change(self.read_incoming().list_source_writes(child)?)
-            || (child.version <= rows.reader.branch.get_version()
-                && self.has_base_values(rows.branch, self.child, child, &child.row, values)?
-                && !self.has_base_values(
-                    rows.reader.branch,
-                    self.child,
-                    child,
-                    &child.row,
-                    values,
-                )?))
+            || self.has_new_base_values(self.child, child)?)
     }
 
     /// Returns whether the incoming commits may have given the values of `parent` to another row.
     fn may_be_new_parent(&self, parent: &Cells) -> Result<bool> {
         Ok((self.has_incoming_change(self.read_incoming().list_writes(parent)?)
             || (self.may_have_other_sources()?
-                && self.has_new_source(parent.version, &parent.row)?))
+                && (self.has_new_base_values(self.parent, parent)?
+                    || self.has_new_source(parent.version, &parent.row)?)))
             && self.may_have_changed(parent)?)
+    }
+
+    /// Returns whether this merge has changed `cells` of `table` in an existing base.
+    fn has_new_base_values(&self, table: &TableSchema, cells: &Cells) -> Result<bool> {
+        let rows = self.check.rows;
+        Ok(cells.version <= rows.reader.branch.get_version()
+            && self.read_base_values(rows.branch, table, cells)?
+                != self.read_base_values(rows.reader.branch, table, cells)?)
     }
 
     /// Returns whether this merge has changed the keys from which the base row `row` of `version` comes.
@@ -434,21 +434,21 @@ impl ReferenceCheck<'_> {
             }
             row = start.row;
         }
-        self.has_base_values(rows.branch, self.parent, parent, &row, values)
+        Ok(self
+            .read_base_values(rows.branch, self.parent, &Cells { row, ..parent.clone() })?
+            .as_ref()
+            == Some(values))
     }
 
-    /// Returns whether the base of `branch` has `row` of `table`, with `values` in the columns of `cells`.
-    fn has_base_values(
+    /// Returns the values of `cells` of `table` in the base of `branch`, unless one is NULL or absent.
+    fn read_base_values(
         &self,
         branch: &Branch,
         table: &TableSchema,
         cells: &Cells,
-        row: &RowId,
-        values: &[Value],
-    ) -> Result<bool> {
-        let row = self.check.rows.history.get_base_row(branch, cells.version, row)?;
-        Ok(row.and_then(|row| select_values(table, &row, &cells.columns)).as_deref()
-            == Some(values))
+    ) -> Result<Option<Vec<Value>>> {
+        let row = self.check.rows.history.get_base_row(branch, cells.version, &cells.row)?;
+        Ok(row.and_then(|row| select_values(table, &row, &cells.columns)))
     }
 
     fn check_reference(&mut self, reference: &Reference) -> Result<()> {
@@ -513,13 +513,8 @@ impl ReferenceCheck<'_> {
             |write: &PathWrite| authors.iter().any(|it| it.stamp.includes(&write.stamp));
         older_writes.retain(|write| write.is_effective(&|_| true) && !is_superseded(write));
         if (!authors.is_empty() && older_writes.is_empty())
-            || !self.has_base_values(
-                paths.rows.branch,
-                self.child,
-                child,
-                &child.row,
-                &reference.values,
-            )?
+            || self.read_base_values(paths.rows.branch, self.child, child)?.as_ref()
+                != Some(&reference.values)
             || self.is_base_parent(reference)?
         {
             return Ok(None);

@@ -45,6 +45,8 @@ super::pin_histories! {
         HOSTILE 37256 [2, 9, 12, 23, 25, 26];
     equal_inserts_merge_although_one_author_had_a_discarded_move_of_their_parent:
         HOSTILE 44913 [3, 17, 26, 38, 49];
+    delete_merges_if_a_published_cleanup_has_dropped_its_updated_row:
+        HOSTILE 53233 [3, 4, 5, 7, 13, 15, 41];
     deletes_of_joined_inserts_together_had_an_update:
         SHORT_WINDOWS 1646 [1, 2, 8, 9, 10, 14, 15, 16, 18, 23];
 }

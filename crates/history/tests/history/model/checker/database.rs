@@ -48,7 +48,7 @@ impl TokenRow {
 #[derive(Clone, Default)]
 pub struct Database {
     pub rows: Vec<TokenRow>,
-    /// The tokens that a delete of this or an older version has removed.
+    /// The tokens that a delete or a published migration has removed, up to this version.
     deleted: Tokens,
 }
 
@@ -149,7 +149,9 @@ impl Database {
             source.map(|source| dropped.remove(&source));
         }
         let published = published.render_rows(&schemas[0]);
+        let mut deleted = self.deleted.clone();
         for (address, (row, values)) in dropped {
+            deleted.extend(&row.tokens);
             let is_same = |it: &(&TokenRow, Values)| {
                 it.1 == values || it.0.list_effects() == row.list_effects()
             };
@@ -161,7 +163,7 @@ impl Database {
         let rows = rows.into_values().zip(bind_references(&schemas[1], &outputs).into_values());
         Self {
             rows: rows.map(|(row, cells)| TokenRow { cells, ..row }).collect(),
-            deleted: self.deleted.iter().flat_map(|&token| [token, ("ranking", token.1)]).collect(),
+            deleted: deleted.iter().flat_map(|&token| [token, ("ranking", token.1)]).collect(),
         }
     }
 

@@ -144,22 +144,23 @@ impl Oracle {
                 let ancestors = log.commits[write.commit].ancestors;
                 let is_derived =
                     seen.path.last().unwrap().address.table != write.target.address.table;
-                let is_unchanged_or_derived = is_derived
-                    || self.list_path_writes(commits, seen)
-                        == self.list_path_writes(ancestors, seen);
+                let has_same_source = self.list_source_writes(commits, seen)
+                    == self.list_source_writes(ancestors, seen)
+                    && seen
+                        .list_cell_writes()
+                        .into_iter()
+                        .all(|write| log.is_in_effect(commits, write));
                 write.kind == Kind::Delete
                     && !write.moves_row
-                    && ((is_unchanged_or_derived && !base.iter().any(is_moved))
+                    && (((is_derived || has_same_source) && !base.iter().any(is_moved))
                         || self.is_deleted_earlier(commits, seen))
             }
         }
     }
 
-    /// Returns the writes in effect on the sources of the base row `row` and on all of their cells.
-    fn list_path_writes(&self, commits: CommitSet, row: &Row) -> Writes {
-        let log = &self.log;
-        let writes = row.path[1..].iter().flat_map(|&key| log.list_row_writes(commits, key));
-        writes.filter(|&write| log.is_in_effect(commits, write)).collect()
+    /// Returns the inserts and deletes in effect on the sources of the base row `row`.
+    fn list_source_writes(&self, commits: CommitSet, row: &Row) -> Writes {
+        row.path[1..].iter().flat_map(|&key| self.log.find_effective(commits, key)).collect()
     }
 
     /// Returns whether a plain delete at an older version has removed the source of the base row `row`,

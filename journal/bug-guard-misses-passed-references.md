@@ -2,7 +2,7 @@
 
 ## Who found it
 
-[The oracle](merge-oracle.md), in 16 of 64,000 histories, and in one of 14,000 more. Its report printed one history for each kind of failure, so six causes looked like one.
+[The oracle](merge-oracle.md), in 19 of 64,000 histories, and in one of 14,000 more. Its report printed one history for each kind of failure, so several causes looked like one.
 Minimizing every failing history separated them within minutes.
 
 ## How it showed
@@ -19,7 +19,7 @@ A merge succeeded, and a child had another parent than its author meant, or a la
 | Hostile 14981 | For a bulk child, the parent counted as unchanged across a late key change. The author had updated that row under its former key at the newer version | A late key change of a table that keeps its keys ends that test |
 | Hostile 19364, 13945 and 31430 | A row consisted of a late insert and an equal newer one. Discarding the late insert went unnoticed, although within one version it conflicts | `has_lost_joined_insert` |
 | Hostile 37256 | A late commit reopened an issue, so that a cleanup kept a link. The link had no incoming write, and passed to another parent through a newer swap | A reference is also checked if its base value is new |
-| Hostile 35656 | A late commit gave a note another parent, which took the former parent's content key. The computed cell was unchanged, so a newer update overwrote it | An unseen older update of a reference conflicts with a newer update, whatever the migration computes |
+| Hostile 35656, 26519 and 35449 | A late commit gave a note another parent, which took the former parent's content key or which a cleanup dropped. The computed cell was unchanged, so a newer update overwrote it | An unseen older update of a reference conflicts with a newer update, whatever the migration computes |
 
 The oracle had shared the last error. Its rule for converted references had been copied from the engine, and only the checker, which follows tokens, objected.
 
@@ -31,7 +31,7 @@ now runs only if an update has superseded their reference, since rule 5 checks b
 
 ## Attempts that failed
 
-- **Merging a newer delete with a late delete and reinsert whose new row gets another key.** The oracle merges these, and they were 9 of its 35 false conflicts. The exception needed a
+- **Merging a newer delete with a late delete and reinsert whose new row gets another key.** The oracle merges these, and they were 11 of its 35 false conflicts. The exception needed a
   second condition on accepted moves, and a lookup of observers after every amendment, because retracting the reinsert exposed a moved row (hostile 34350). Within one version the same
   history conflicts. The conflict stays, and counts under the conservative rule for a reused source.
 - **Deleting the redirects of references.** Rule 5 decides them exactly only if the child recorded its parent's origins. A bulk write and a commit of release 0.2.0 have none.

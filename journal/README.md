@@ -13,7 +13,6 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 - [Open failures of the model tests](bug-open-model-failures.md)
 - [Open differences between the engine and the oracle of the merge rules](bug-open-oracle-histories.md)
 - [`ours` is refused for a retired delete that followed a backfill](bug-open-ours-is-refused-for-delete-after-backfill.md)
-- [An unpushed key update of an earlier release redirects a write](bug-open-unpushed-key-update-of-earlier-release.md)
 - [A winning delete retracts all identical late inserts](bug-open-winning-delete-retracts-identical-inserts.md)
 
 ## Fixed in part
@@ -110,6 +109,7 @@ These are fixed, unless their file says otherwise.
 - [A copy without lineage passed to another row where no redirect showed it](bug-copy-passes-without-redirect.md)
 - [A copy passed to another row if no window function selected it](bug-selected-copy-passes-to-other-row.md)
 - [Identical rows lost a late insert, or survived a revert](bug-identical-rows-lose-writes.md)
+- [Writes of earlier releases redirected a concurrent write](bug-writes-of-earlier-releases-redirect-write.md)
 - [Four generated histories differed from their oracle](bug-generated-histories.md)
 - [A copy of a clone raced with the automatic collection](bug-copy-races-with-automatic-gc.md)
 - [A copied clone with a read token could never discard its commit](bug-copy-with-read-token-cannot-reset.md)

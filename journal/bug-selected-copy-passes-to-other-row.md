@@ -31,6 +31,8 @@ The exact comparison for late commits had four gaps of its own.
 | A source that was deleted and inserted with equal cells is in no difference | The replaced rows come from the writes |
 | A restored cause, a key change of the copy, and an equal copy that takes a vacated key escaped the redirect | A cause counts whenever its status differs for the author. References follow key changes. A returning key is a redirect |
 
+A redirect exists only for the versions that the log had then. A late commit between two upgrades therefore counts as preceding the second one.
+
 A parent that a late commit makes a migration filter out has no delete, so the guard did not look at a newer insert of its key. It now does for every table whose keys a migration can change.
 
 ## Options that were rejected

@@ -57,6 +57,9 @@ Checking at the branch's upgrade was not built: it would see the branch's rows, 
 | The one with the earliest time | Not built. It depends on clocks, and the merging clone would need the log of every branch |
 | All but those that the remote marks as copied | Chosen. At the switch, the remote knows whether another branch has the migration. A header lists the copied versions, because a branch can copy one migration and write the next |
 
+The oracle found one more gap. A commit that was late on its own branch had passed the check against that branch's rows only, and its cascade could drop a child that only the
+receiving branch had. A header therefore also lists the versions for which its entry was late.
+
 Release 0.1.0 marked no upgrade, so all of its upgrades exempt earlier commits. The commits of an unpushed branch are
 not acknowledged, and are checked also against its own cleanup.
 

@@ -49,8 +49,6 @@ The authors and the tester saw these, or inferred them from the code.
 
 | Lead | Source |
 |---|---|
-| A newer insert reuses the key of a parent that a migration filtered out, and may take its children | Reading |
-| A cell resolution of 0.2.0 joined two different inserts of a parent | Reading |
 | A child that moved to a parent of the same commit, and was deleted by a cascade through it, does not return with the grandparent | Reading |
 | `--sql` after `--ours` kept a deleted row, apparently without listing the delete | One random history |
 | `--as-of` before a separating commit of 0.2.0 shows an identical row under another ordinal, or is refused | Seeds 17, 23 and 26 of `released_histories_merge_alike` |

@@ -1,6 +1,7 @@
 //! What a commit writes, and what its author saw underneath each write.
 
 mod key_updates;
+mod legacy_key_updates;
 mod metadata;
 
 use std::borrow::Cow;

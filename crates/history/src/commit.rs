@@ -96,7 +96,7 @@ pub struct CommitContent {
     /// The rows that a migration may drop or rekey because of the late commits among its ancestors.
     pub accepted_consequences: Vec<(SchemaVersion, RowId)>,
     /// In an entry header, the versions of the log's later [`crate::EntryKind::CopiedUpgrade`]s, and
-    /// those for which an entry that a restore has lost was late. The ID does not cover them.
+    /// those for which the entry was late. The ID does not cover them.
     pub late_versions: Vec<SchemaVersion>,
     /// In the graft of an undeliverable commit, what that commit wrote. [`Commit`] encodes it.
     #[serde(skip)]
@@ -122,7 +122,9 @@ pub struct Commit {
 
 struct CommitBody {
     content: CommitContent,
-    /// The encoding of `content`. A log entry copies it, and its reader hashes it as it is.
+    /// The content that the commit stores, if [`CommitContent::mark_legacy_key_updates`] has changed it.
+    stored_content: Option<Box<CommitContent>>,
+    /// The encoding of the stored content. A log entry copies it, and its reader hashes it as it is.
     bytes: Box<[u8]>,
 }
 
@@ -145,7 +147,16 @@ impl Commit {
         } else {
             CommitId(Hasher::with_domain("commit 1").update(&bytes).finalize())
         };
-        Self { id, body: Arc::new(CommitBody { content, bytes }) }
+        let (content, stored_content) = match content.mark_legacy_key_updates() {
+            Some(marked) => (marked, Some(Box::new(content))),
+            None => (content, None),
+        };
+        Self { id, body: Arc::new(CommitBody { content, stored_content, bytes }) }
+    }
+
+    /// Returns the content that [`Self::as_bytes`] encodes.
+    pub(crate) fn get_stored_content(&self) -> &CommitContent {
+        self.body.stored_content.as_deref().unwrap_or(self)
     }
 
     /// Returns the commit's encoding.
@@ -172,10 +183,12 @@ impl Commit {
     }
 
     /// Returns whether release 0.1.0 made the writes of this commit.
-    pub(crate) fn has_legacy_writes(&self) -> bool {
-        self.changesets.iter().flat_map(|it| &it.tables).any(|(_, writes)| match writes {
-            TableWrites::Rows(writes) => writes.first().is_some_and(|it| it.kind.is_legacy()),
-            TableWrites::Bulk(write) => write.is_legacy,
+    pub fn has_legacy_writes(&self) -> bool {
+        self.get_stored_content().changesets.iter().flat_map(|it| &it.tables).any(|(_, writes)| {
+            match writes {
+                TableWrites::Rows(writes) => writes.first().is_some_and(|it| it.kind.is_legacy()),
+                TableWrites::Bulk(write) => write.is_legacy,
+            }
         })
     }
 

@@ -147,6 +147,12 @@ impl Entry {
         Commit::new(CommitContent { schema_version: log_version, late_versions, ..content })
     }
 
+    /// Returns the migrations up to `version` that come after a write of the entry's commits.
+    pub fn list_late_versions(&self, version: SchemaVersion) -> Vec<SchemaVersion> {
+        let written = self.commits.iter().filter_map(|it| it.commit.get_oldest_written_version());
+        (written.fold(version, Ord::min).0 + 1..=version.0).map(SchemaVersion).collect()
+    }
+
     /// Returns the version that the entry retires.
     pub fn get_retired_version(&self) -> Option<SchemaVersion> {
         match self.kind {

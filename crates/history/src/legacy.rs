@@ -97,7 +97,7 @@ impl<'de> Deserialize<'de> for Commit {
 
 impl Serialize for Commit {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        CanonicalCommit(self).serialize(serializer)
+        CanonicalCommit(self.get_stored_content()).serialize(serializer)
     }
 }
 

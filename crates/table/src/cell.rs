@@ -44,6 +44,21 @@ pub(crate) fn append_cell(value: ValueRef<'_>, output: &mut Vec<u8>) {
     }
 }
 
+/// Returns the bytes that a stored row has for `value`.
+pub fn encode_cell(value: &crate::Value) -> Vec<u8> {
+    let mut cell = Vec::new();
+    append_cell(crate::AsValueRef::as_value_ref(value), &mut cell);
+    cell
+}
+
+/// Returns the bytes of each cell of the stored `row`, up to the first malformed one.
+pub fn split_encoded_cells(mut row: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let start = Some(row).filter(|row| !row.is_empty())?;
+        read_cell(&mut row).ok().map(|_| &start[..start.len() - row.len()])
+    })
+}
+
 /// Appends `word` in little-endian order, without trailing zero bytes.
 #[inline]
 fn append_word(word: u64, output: &mut Vec<u8>) {

@@ -35,6 +35,7 @@ pub use bulk::{
     BulkLoader, IndexEmitter, LoadOutcome, RejectedRow, RowWriter, build_index_trees,
     build_indexes, find_bulk_violations, find_table_violations, update_indexes,
 };
+pub use cell::{encode_cell, split_encoded_cells};
 pub use column_type::ColumnType;
 pub use constraints::{Violation, ViolationKind, find_violations};
 pub use content_key::{

@@ -52,7 +52,7 @@ pub(crate) fn list_pending_commits(
             .extend(commits.map(|(commit, end_position)| PendingCommit { commit, end_position }));
         if entry.get_index() <= state.published.index {
             copied_upgrades.retain(|&(upgrade_index, _)| upgrade_index > entry.get_index());
-            let mut late_versions = list_versions_with_lost_checks(branch, state, &entry);
+            let mut late_versions = list_repeated_checks(branch, state, &entry, index);
             late_versions.extend(copied_upgrades.iter().map(|&(_, version)| version));
             pending.push(PendingCommit {
                 commit: entry.to_header(log_version, late_versions),
@@ -63,20 +63,22 @@ pub(crate) fn list_pending_commits(
     Ok(pending)
 }
 
-/// Returns the migrations for which `entry` has late commits, if a restore of the upstream has lost it.
-/// The upstream has accepted other writes since, without knowing of these, so it must check them again.
-fn list_versions_with_lost_checks(
+/// Returns the migrations for which `entry` has late commits. A log that ends with the entry at `common_index`,
+/// or has other entries after it, has accepted its own writes without knowing of these, so it checks them again.
+fn list_repeated_checks(
     branch: &Branch,
     state: &BranchState,
     entry: &Entry,
+    common_index: u64,
 ) -> Vec<SchemaVersion> {
-    // An upstream without a common entry is another remote, which gets a copy of the whole log.
-    if !(1..entry.get_index()).contains(&state.progress.common_index) {
-        return Vec::new();
+    // A restore of the upstream has also lost the upgrades of such an entry.
+    let is_lost = (1..entry.get_index()).contains(&state.progress.common_index);
+    match (is_lost, common_index) {
+        (true, _) => entry.list_late_versions(branch.get_version_at(entry.get_index())),
+        // A log without a common entry is that of another remote, which gets a copy of the whole log.
+        (false, 0) => Vec::new(),
+        (false, _) => entry.list_late_versions(branch.get_version_at(entry.get_index() - 1)),
     }
-    let newest = branch.get_version_at(entry.get_index());
-    let written = entry.commits.iter().filter_map(|it| it.commit.get_oldest_written_version());
-    (written.fold(newest, Ord::min).0 + 1..=newest.0).map(SchemaVersion).collect()
 }
 
 /// Returns the commits of `head`, which `state` describes, that its upstream has not acknowledged.

@@ -226,3 +226,30 @@ fn addition_removes_no_conflict_of_any_migration_and_write() {
     }
     assert!(conflict_count >= 3 * ADDITIONS.len(), "only {conflict_count} histories conflict");
 }
+
+#[test]
+fn late_commit_of_another_branch_conflicts_if_it_drops_a_row_that_only_this_one_has() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, state TEXT);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE)";
+    for (side, expected) in [("ours", "1|1"), ("theirs", "0|0")] {
+        let script = format!(
+            "b branch topic
+            b switch topic
+            b commit INSERT INTO comments VALUES (1, 5)
+            b push
+            c commit {CLOSE_ISSUE}
+            a publish DELETE FROM issues WHERE state = 'closed'
+            b publish
+            c migrate
+            c finish ours
+            b switch main
+            b pull
+            b switch topic
+            b merge main => conflict
+            b merge main {side}
+            b push
+            b SELECT (SELECT count(*) FROM issues), count(*) FROM comments => {expected}"
+        );
+        run_scenario(schema, "INSERT INTO issues VALUES (5, 'open')", &script);
+    }
+}

@@ -188,3 +188,23 @@ fn child_of_a_removed_row_conflicts_with_an_insert_of_its_key() {
         }
     }
 }
+
+#[test]
+fn late_commit_between_two_upgrades_conflicts_with_a_write_after_both() {
+    let script = format!(
+        "b commit {SWAP_SCORES}
+        a apply CREATE TABLE leaders (team TEXT PRIMARY KEY, name TEXT, phone TEXT); \
+            INSERT INTO leaders (team, name) SELECT team, name FROM users WHERE score = 1
+        a publish
+        b migrate
+        b sync
+        a apply ALTER TABLE winners ADD COLUMN note TEXT
+        a commit UPDATE leaders SET phone = '1' WHERE team = 'core'
+        b publish
+        a sync => conflict
+        a pull theirs
+        a sync
+        remote SELECT count(phone) FROM leaders => 0"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}

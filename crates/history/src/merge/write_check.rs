@@ -62,10 +62,11 @@ impl WriteCheck<'_> {
             .try_for_each(|row| visit(row.key))
     }
 
-    /// Returns whether a remote branch that is being merged has accepted both commits.
+    /// Returns whether a remote branch that is being merged has accepted both commits at the merged version.
     pub fn are_acknowledged(&self, left: &Stamp, right: &Stamp) -> bool {
         self.entry.list_stamped_commits().any(|(stamp, commit)| {
-            commit.is_acknowledged_through(self.rows.version)
+            commit.is_header()
+                && commit.schema_version >= self.rows.version
                 && stamp.includes(left)
                 && stamp.includes(right)
         })

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_table::DuplicateRule;
 use itertools::Itertools;
 
 use super::Side;
@@ -30,7 +31,7 @@ pub(super) fn reconcile_instances(
     let schema = sides.merge.history.get_schema(sides.merge.merged, first_key.version)?;
     let table = get_table(&schema, first_key.row.table)?;
     // Whether each instance stays in effect, by its key and its position.
-    let (mut decisions, mut visited) = (BTreeMap::new(), BTreeSet::new());
+    let (mut decisions, mut visited, mut has_moves) = (BTreeMap::new(), BTreeSet::new(), false);
     while let Some(key) = pending.pop() {
         if !visited.insert(key.clone()) {
             continue;
@@ -43,6 +44,7 @@ pub(super) fn reconcile_instances(
             }
             let mut instances = sides.writes.list_instances(key.version, table, insert)?;
             instances.retain(|it| !sides.is_resolving(&it.write.stamp));
+            has_moves |= instances.len() > 1;
             let Some(exists) = find_users_decision(sides, &instances)? else { return Ok(None) };
             let mut ranks = Vec::new();
             for instance in
@@ -81,13 +83,18 @@ pub(super) fn reconcile_instances(
         // The commit decides the whole key, so it repeats the status of each amended delete.
         let history = sides.read_target(key)?;
         for write in history.list_writes().filter(|it| !it.is_plain_insert()) {
-            writes.extend(history.find_amended(write).map(|amended| match amended.get_status() {
-                WriteStatus::Retracted => RestoredWrite::new(write, key, AmendmentKind::Retract),
-                _ => RestoredWrite::new(write, key, AmendmentKind::Confirm),
-            }));
+            let kind = match history.find_amended(write).map(|it| it.get_status()) {
+                None => continue,
+                Some(WriteStatus::Retracted) if !has_moves => return Ok(None),
+                Some(WriteStatus::Retracted) => AmendmentKind::Retract,
+                Some(_) => AmendmentKind::Confirm,
+            };
+            writes.push(RestoredWrite::new(write, key, kind));
         }
     }
-    Ok(amendments.contains_key(first_key).then_some(amendments))
+    let has_ordinals =
+        table.content_key.as_ref().is_some_and(|it| it.on_duplicate == DuplicateRule::Keep);
+    Ok(((has_moves || has_ordinals) && amendments.contains_key(first_key)).then_some(amendments))
 }
 
 /// Returns the status of `instance` without the resolving commit.

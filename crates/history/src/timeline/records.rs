@@ -186,9 +186,11 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
     list_amendment_records(stamp, commit, records);
     let written = commit.changesets.iter().flat_map(|changeset| &changeset.tables);
     let amended = commit.amendments.iter().flat_map(|amendment| &amendment.writes.tables);
+    let is_choice =
+        |it: &crate::RowWrite| it.kind.is_resolution() && it.kind != WriteKind::Provisional;
     let has_key_change = |writes: &TableWrites| {
         writes.has_former_keys()
-            || matches!(writes, TableWrites::Rows(rows) if rows.iter().any(|it| it.kind == WriteKind::Resolution))
+            || matches!(writes, TableWrites::Rows(rows) if rows.iter().any(is_choice))
     };
     let deleting = written.clone().filter(|(_, writes)| match writes {
         TableWrites::Rows(rows) => {

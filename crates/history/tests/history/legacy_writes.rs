@@ -1,5 +1,6 @@
 //! Writes of release 0.1.0 merge with each other as they did, so that its histories keep their rows.
 
+use anabranch_base::Record;
 use anabranch_history::{
     Commit, CommitContent, ConflictKind, Push, PushResult, TableWrites, WriteKind,
 };
@@ -9,7 +10,16 @@ use crate::fixture::Database;
 fn create_commit(database: &Database, sql: &str, kind: WriteKind, nonce: u64) -> Commit {
     let mut content = CommitContent { nonce, ..CommitContent::clone(&database.commit(sql)) };
     let TableWrites::Rows(writes) = &mut content.changesets[0].tables[0].1 else { unreachable!() };
-    writes[0].kind = kind;
+    for write in writes {
+        write.kind = kind;
+        if kind == WriteKind::LegacyEdit {
+            let is_written =
+                |column: &_| write.delta.list_amendable_parts().contains(&Some(*column));
+            write.relative_columns =
+                write.relative_columns.iter().copied().filter(is_written).collect();
+            (write.original_key, write.metadata) = (None, None);
+        }
+    }
     Commit::new(content)
 }
 
@@ -83,4 +93,35 @@ fn identical_inserts_stay_one_row_if_the_first_release_has_built_on_their_merge(
         remote.history.merge_pushes(&remote.branch, &remote.build_write_index(), &pushes, None, 0);
     assert_eq!(outcome.branch.get_end_position(), 3);
     assert_eq!(remote.history.get_head(&outcome.branch).unwrap().count_rows(), 2);
+}
+
+#[test]
+fn key_update_of_the_first_release_conflicts_with_a_write_to_a_reused_key() {
+    let start = Database::new(
+        "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT, n INTEGER, note TEXT);
+         CREATE TABLE grants (id INTEGER PRIMARY KEY, user INTEGER REFERENCES users)",
+    )
+    .execute("INSERT INTO users (id, name, n) VALUES (5, 'Ann', 1), (6, 'Bob', 2)");
+    for (sql, is_conflict) in [
+        ("UPDATE users SET id = 11 - id", true),
+        ("UPDATE users SET id = id + 1", true),
+        ("UPDATE users SET id = 11 - id, n = 7", true),
+        ("DELETE FROM users WHERE id = 6; UPDATE users SET id = 6", true),
+        ("UPDATE users SET n = n + 1", false),
+        ("UPDATE users SET name = upper(name)", false),
+        ("DELETE FROM users WHERE id = 5; UPDATE users SET name = 'Bo'", false),
+    ] {
+        let legacy = create_commit(&start, sql, WriteKind::LegacyEdit, 1);
+        assert_eq!(Commit::from_record(&legacy.to_record()).unwrap().id(), legacy.id());
+        for other in
+            ["UPDATE users SET note = 'x' WHERE id = 6", "INSERT INTO grants VALUES (1, 6)"]
+        {
+            for [first, second] in
+                [[legacy.clone(), start.commit(other)], [start.commit(other), legacy.clone()]]
+            {
+                let kinds = start.merge(first).list_conflict_kinds(&[second]);
+                assert_eq!(!kinds.is_empty(), is_conflict, "{sql}; {other}: {kinds:?}");
+            }
+        }
+    }
 }

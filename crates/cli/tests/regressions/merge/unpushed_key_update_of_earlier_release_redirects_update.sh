@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
-# Promise (CHANGELOG, MRG-3): clones keep their unpushed work through the upgrade, and an update of a primary key conflicts with every
-# concurrent write to that row. A renumbering that d29060c or f550863 left unpushed gives Ann's acknowledged flag to Bob without an error.
-# Cause: the earlier release stored the renumbering as plain updates, and nothing marks or refuses that commit after the upgrade.
+# An unpushed renumbering by release 0.1.0, which stored it as plain updates, conflicts with a concurrent write to one of its rows.
 # CONTROL=1 makes the same commit after the upgrade.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}")
 . "$(dirname "$0")/../common.sh"
@@ -15,4 +13,5 @@ binary=$current_binary
 start_cluster
 [ -z "${CONTROL:-}" ] || commit_sql b "UPDATE users SET id = 11 - id"
 push_sql a "UPDATE users SET is_admin = 1 WHERE name = 'Ann'"
-assert_one_of "$(get_outcome b sync): $(query_remote "SELECT name FROM users WHERE is_admin")" "conflict: Ann" "ok: Ann"
+assert_one_of "$(get_outcome b sync): $(query_remote "SELECT name FROM users WHERE is_admin")" "conflict: Ann"
+assert_one_of "$(get_outcome b sync --on-conflict theirs): $(query_remote "SELECT * FROM users")" "ok: 5,Ann,1;6,Bob,"

@@ -12,7 +12,7 @@ use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
 
 use self::accepted_commits::require_no_accepted_commit;
-use self::legacy_abort::{graft_replayed_commits, has_legacy_write};
+use self::legacy_abort::graft_replayed_commits;
 use self::published_results::require_published_results;
 use super::source_log::SourceLog;
 use super::{OrStop, Stage, StageMerger, StageResult};
@@ -53,7 +53,7 @@ pub(super) fn merge_branch(
     let mut commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
     require_no_accepted_commit(merger, source_state, &commits)?;
     require_deliverable_source(old, source_state, &commits)?;
-    if commits.iter().any(has_legacy_write) {
+    if commits.iter().any(|commit| commit.has_legacy_writes()) {
         let indexes = head.find_first_held_index(nodes)?.max(index + 1)..=head.get_tip().index;
         let mut target_commits = Vec::new();
         for entry in head.read_entries(nodes, indexes, Direction::Forward)? {

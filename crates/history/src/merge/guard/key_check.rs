@@ -198,12 +198,22 @@ impl<'a> KeyCheck<'a> {
             let discarded = retracted.filter(|it| it.is_effective_for(stamp));
             let discarded = discarded.map(|it| (Rule::DiscardedWrite, it));
             // An insert that meets edited content is another row, which needs its own content key.
-            let is_content = removals.is_empty() && self.is_content_column(update.column);
-            let unseen = if is_content { self.list_newest_key_writes() } else { Vec::new() };
-            let unseen = unseen.into_iter().filter(|it| !it.is_effective_for(stamp));
-            let unseen = unseen.filter(|it| !it.get_stamp().includes(stamp));
-            for (rule, write) in
-                discarded.chain(unseen.map(|it| (Rule::DifferentRows, it))).collect_vec()
+            let is_content = self.is_content_column(update.column);
+            let mut unseen = Vec::new();
+            if removals.is_empty() && (is_content || !self.resolving_writes.is_empty()) {
+                unseen = self.list_newest_key_writes();
+            }
+            unseen.retain(|it| !it.is_effective_for(stamp) && !it.get_stamp().includes(stamp));
+            let (writes, WriteTarget { version, row, .. }) = (self.rows.get_writes(), &self.key);
+            if !is_content
+                && !unseen.is_empty()
+                && !writes.has_replacing_insert(*version, row, |it| stamp.includes(it))?
+            {
+                unseen.clear();
+            }
+            for (rule, write) in discarded
+                .chain(unseen.into_iter().map(|it| (Rule::DifferentRows, it)))
+                .collect_vec()
             {
                 let violation = Violation::new(rule, [update.into(), write.into()]);
                 self.report(violation.with_causes([cell.clone()]))?;

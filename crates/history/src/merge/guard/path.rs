@@ -164,6 +164,11 @@ impl<'a> PathReader<'a> {
         let rows = [seen, merged];
         let [seen, merged] = &self.find_starts(version, rows, view)?;
         let start_origins = seen.origins.as_deref().unwrap_or(origins);
+        if !merged.inserts.is_subset(&seen.inserts)
+            && self.rows.get_writes().has_replacing_insert(version, &merged.row, view)?
+        {
+            return Ok(false);
+        }
         if !seen.inserts.is_empty() || seen.is_replaced || merged.is_replaced {
             return Ok(seen.row == merged.row
                 && !seen.inserts.is_empty()

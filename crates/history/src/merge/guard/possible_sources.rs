@@ -1,7 +1,7 @@
 //! The conservative rule for a copy without lineage, if no redirect tells whether it has another source.
 //!
 //! A redirect compares the bases before and after one entry. So there is none for a commit that precedes
-//! the upgrade, and it says nothing about an author whose own late commits were not in the earlier base.
+//! the upgrade to the written version, and it says nothing about an author whose own late commits were not in the earlier base.
 //! Nor does it outlast the discarding of its cause. In those cases, an unseen change of the
 //! [candidates](Candidates) for the copy's key conflicts. If the key has several, so does any unseen change
 //! that can select another one.
@@ -44,7 +44,8 @@ impl<'a> PossibleSources<'a> {
                 .list_key_change_tables(first_position, &SkippedCopies::None)?
                 .is_empty();
         for version in (2..=rows.version.0).map(SchemaVersion) {
-            if may_lack_redirects || first_position <= rows.branch.get_first_position(version) {
+            if may_lack_redirects || first_position <= rows.branch.get_first_position(rows.version)
+            {
                 let plan = rows.history.get_plan(rows.branch, version)?;
                 for &table in plan.schema().tables.keys() {
                     let Some(mut found) = plan.get_data_flow().find_untraced_sources(table) else {
@@ -115,7 +116,7 @@ impl<'a> PossibleSources<'a> {
         let changes = match self.changes.entry(copies) {
             btree_map::Entry::Occupied(entry) => entry.into_mut(),
             btree_map::Entry::Vacant(entry) => {
-                entry.insert(check.scan_changes(version, sources, self.first_position)?)
+                entry.insert(check.scan_changes(sources, self.first_position)?)
             }
         };
         let view = |stamp: &Stamp| author.includes(stamp);

@@ -402,7 +402,11 @@ impl ReferenceCheck<'_> {
                 return Ok(true);
             }
         }
-        Ok(false)
+        // The update by which an earlier release chose between two inserts counts as a key change.
+        let (rows, position) = (self.check.rows, self.paths.first_position);
+        Ok(self.table_changes.is_some_and(|it| it.has_key_changes_or_amendments)
+            && (rows.list_writes(parent.version, self.parent, &parent.row.key, position)?.iter())
+                .any(|it| it.write.kind.is_resolution()))
     }
 
     /// Returns whether a row may have left the key of the parent `row` at `version`. It reads no update.

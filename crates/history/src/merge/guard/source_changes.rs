@@ -29,7 +29,7 @@ pub(in crate::merge) struct SourceChange {
     pub(super) is_additive: bool,
     /// Whether it only deletes a row.
     is_delete: bool,
-    /// The first position of its entry, if that entry has redirects for the copies.
+    /// The first position of its entry, if that entry has redirects for the merged version.
     pub(super) redirect_position: Option<u64>,
     version: SchemaVersion,
     table: TableId,
@@ -135,22 +135,21 @@ impl WriteCheck<'_> {
             }
             sources.insert(previous.version, inputs.clone());
         }
-        let mut changes = self.scan_changes(rows.version, &sources, positions.start)?;
+        let mut changes = self.scan_changes(&sources, positions.start)?;
         changes.retain(|change| positions.contains(&change.stamp.position));
         Ok(changes)
     }
 
-    /// Returns the changes of `sources` of the migration to `version`, from `first_position` on.
+    /// Returns the changes of `sources`, from `first_position` on.
     pub(super) fn scan_changes(
         &self,
-        version: SchemaVersion,
         sources: &SourcesByVersion,
         first_position: u64,
     ) -> Result<Vec<SourceChange>> {
         let (reader, mut changes) = (self.rows.reader, Ok(Vec::new()));
         let mut add_entry = |entry: &Entry| {
             if let Ok(found) = &mut changes
-                && let Err(error) = self.add_changes(entry, version, sources, found)
+                && let Err(error) = self.add_changes(entry, sources, found)
             {
                 changes = Err(error);
             }
@@ -163,13 +162,12 @@ impl WriteCheck<'_> {
     fn add_changes(
         &self,
         entry: &Entry,
-        copy_version: SchemaVersion,
         sources: &SourcesByVersion,
         changes: &mut Vec<SourceChange>,
     ) -> Result<()> {
         let rows = self.rows;
-        let is_late = entry.first_position >= rows.branch.get_first_position(copy_version)
-            && entry.upgrades.iter().all(|file| file.version != copy_version);
+        let is_late = entry.first_position >= rows.branch.get_first_position(rows.version)
+            && entry.upgrades.iter().all(|file| file.version != rows.version);
         for (stamp, commit) in entry.list_stamped_commits() {
             for (index, changeset) in commit.list_affected_changesets().enumerate() {
                 let (version, is_amendment) = (changeset.version, index >= commit.changesets.len());

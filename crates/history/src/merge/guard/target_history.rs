@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use crate::history::get_table;
 use crate::merge::amended::{AmendedWrite, WriteStatus, list_amended_writes};
-use crate::merge::cell::DecodedWrite;
+use crate::merge::cell::{ColumnReference, DecodedWrite};
 use crate::merge::writes::WriteReader;
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::WriteFilter;
@@ -107,6 +107,32 @@ impl WriteReader<'_> {
         let writes =
             self.select_all(version, table, &row.key, WriteFilter { first_position, ..filter })?;
         Ok(KeyHistory { writes, amended })
+    }
+
+    /// Returns whether an insert of `row` that `has_seen` rejects has replaced a different one that it accepts.
+    /// Earlier releases joined such inserts, and resolved each cell by an update.
+    pub(super) fn has_replacing_insert(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        has_seen: impl Fn(&Stamp) -> bool,
+    ) -> Result<bool> {
+        let schema = self.history.get_schema(self.branch, version)?;
+        let table = get_table(&schema, row.table)?;
+        let history = self.read_key(version, row, self.branch.get_first_position(version))?;
+        let inserts = history.select_target(table, None);
+        let (seen, unseen): (Vec<_>, Vec<_>) =
+            inserts.list_newest(|_| true).into_iter().partition(|it| has_seen(&it.stamp));
+        let columns = table.columns.iter().enumerate().filter(|(_, it)| it.merge_rule.is_none());
+        let columns = columns.map(|(index, column)| ColumnReference { column, index });
+        Ok(itertools::iproduct!(seen, unseen, columns).any(|(seen, unseen, at)| {
+            let (value, cell) =
+                (seen.get_written_value(at), history.select_target(table, Some(at.column.id)));
+            let has_both = |it: &Stamp| it.includes(&seen.stamp) && it.includes(&unseen.stamp);
+            unseen.get_written_value(at) != value
+                && (cell.list_effective(|_| true).into_iter().find(|it| has_both(&it.stamp)))
+                    .is_some_and(|update| update.get_written_value(at) != value)
+        }))
     }
 
     /// Like [`Self::read_key`], for one key or cell.

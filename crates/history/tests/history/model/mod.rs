@@ -31,12 +31,8 @@ use self::generator::{Generator, Mix};
 use self::world::{Statistics, World};
 
 /// The histories that `journal/bug-open-oracle-histories.md` describes, each with the kind of its failure.
-const EXPECTED_FAILURES: &[(Mix, u64, &str)] = &[
-    (Mix::SHORT_WINDOWS, 18, "a resolution does not list what it discards"),
-    (Mix::SHORT_WINDOWS, 304, "a resolution does not list what it discards"),
-    (Mix::SHORT_WINDOWS, 359, "a resolution does not list what it discards"),
-    (Mix::HOSTILE, 10645, "Theirs cannot win a branch merge although it has the newest version"),
-];
+const EXPECTED_FAILURES: &[(Mix, u64, &str)] =
+    &[(Mix::HOSTILE, 10645, "Theirs cannot win a branch merge although it has the newest version")];
 
 const ACTION_COUNT: u64 = 50;
 const MAX_PRINTED_FAILURE_COUNT: usize = 100;

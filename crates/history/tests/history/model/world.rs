@@ -66,8 +66,9 @@ impl Remote {
         for (index, entry) in self.entries.iter().enumerate() {
             let copies =
                 self.entries[index..].iter().filter(|it| it.kind == EntryKind::CopiedUpgrade);
-            let late_versions =
-                copies.flat_map(|it| &it.upgrades).map(|file| file.version).collect();
+            let mut late_versions =
+                entry.list_late_versions(self.state.head.get_version_at(index as u64));
+            late_versions.extend(copies.flat_map(|it| &it.upgrades).map(|file| file.version));
             commits.extend(entry.commits.iter().map(|accepted| accepted.commit.clone()));
             commits.push(entry.to_header(self.state.head.get_version(), late_versions));
         }

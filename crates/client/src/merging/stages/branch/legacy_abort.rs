@@ -5,22 +5,13 @@
 use std::collections::{HashMap, HashSet};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Commit, CommitKind, TableWrites};
+use anabranch_history::{Commit, CommitKind};
 
 use crate::merging::repeated::create_exact_graft;
 use crate::{Error, Result};
 
 /// The message under which the abort committed the uncommitted changes on that branch.
 const UNCOMMITTED_CHANGES_MESSAGE: &str = "Keep uncommitted changes";
-
-/// Returns whether release 0.1.0 made a write of `commit`.
-pub(super) fn has_legacy_write(commit: &Commit) -> bool {
-    commit.changesets.iter().flat_map(|changeset| &changeset.tables).any(|(_, writes)| match writes
-    {
-        TableWrites::Rows(writes) => writes.iter().any(|write| write.kind.is_legacy()),
-        TableWrites::Bulk(write) => write.is_legacy,
-    })
-}
 
 /// Replaces by a graft each of `commits` that the abort copied to one of `target_commits`, and its
 /// stashed changes. Such a copy is at an older version, and keeps the author, time and message. If the
@@ -49,7 +40,7 @@ pub(super) fn graft_replayed_commits(
     for parts in commits.split_inclusive_mut(Commit::is_visible) {
         let last = parts.last().filter(|it| it.is_visible() && !excluded_ids.contains(&it.id()));
         let Some(commit) = last else { continue };
-        let is_legacy = parts.iter().any(has_legacy_write);
+        let is_legacy = parts.iter().any(Commit::has_legacy_writes);
         if is_legacy && !is_merged && commit.message == UNCOMMITTED_CHANGES_MESSAGE {
             return Err(create_uncommitted_changes_error(name, commit));
         }
@@ -88,7 +79,7 @@ fn create_uncommitted_changes_error(name: &str, commit: &Commit) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use anabranch_history::{BulkWrite, Changeset, CommitContent, Parent};
+    use anabranch_history::{BulkWrite, Changeset, CommitContent, Parent, TableWrites};
     use anabranch_table::{SchemaVersion, TableId};
 
     use super::*;

@@ -50,7 +50,7 @@ impl<'a> Sandbox<'a> {
         Ok(Self { run, index, link, product, clone, directory, version: 0, sequence: 0, result })
     }
 
-    /// Every latency counts from the time at which its step was due.
+    /// The first claim counts from `start_time`, and each later step from its own start.
     pub fn run_lifetime(mut self, start_time: u64) -> Result<SandboxResult> {
         sleep_until(start_time)?;
         let arguments = [
@@ -65,10 +65,11 @@ impl<'a> Sandbox<'a> {
         self.claim_issue()?;
         self.add_sample(Measure::FirstClaim, start_time);
         for number in 1..=SYNC_COUNT {
-            let due_time = start_time + self.run.lifetime * number / SYNC_COUNT;
-            sleep_until(due_time)?;
+            sleep_until(start_time + self.run.lifetime * number / SYNC_COUNT)?;
+            self.link.take_traffic();
+            let commit_time = get_time();
             self.commit_edit()?;
-            self.add_sample(Measure::Commit, due_time);
+            self.add_sample(Measure::Commit, commit_time);
             self.sync_commits()?;
         }
         let query = format!("SELECT commit_count FROM agents WHERE id = {}", self.index);

@@ -237,9 +237,12 @@ impl RowEvaluation<'_> {
         let amend_increment = |mut row: Row, (amended, index): (&&AmendedWrite, usize)| {
             let found =
                 writes.binary_search_by_key(&amended.target.position, |it| it.stamp.position);
-            let cell = writes[found.ok()?].find_cell_change(self.table.columns[index].id)?;
+            let write = &writes[found.ok()?];
+            let cell = write.find_cell_change(self.table.columns[index].id)?;
             row[index] = match amended.get_status() {
                 WriteStatus::Retracted => add_difference(&row[index], &cell.after, &cell.before)?,
+                // Another row may have taken the key of a migrated one.
+                _ if write.list_origins().next().is_some() => return None,
                 _ => add_difference(&row[index], &cell.before, &cell.after)?,
             };
             Some(row)
@@ -286,12 +289,22 @@ impl RowEvaluation<'_> {
         Ok(KeyHistory { writes, amended })
     }
 
-    /// Returns the conflict of the newest writes with a late commit that may have given their row
-    /// another key. `history` has no retracted write.
+    /// Returns the conflict of the newest and the restored writes with a late commit that may have given
+    /// their row another key. `history` has no retracted write.
     fn find_move_conflict(&self, history: &KeyHistory) -> Result<Option<Conflict>> {
         let Self { rows, table, ref row, .. } = *self;
-        let heads = &find_heads(history.writes.iter(), |write| &write.stamp);
-        let mut moved_heads = Vec::new();
+        let is_restored = |write: &&DecodedWrite| {
+            let mut amended = history.amended.iter().filter(|it| it.target == write.stamp);
+            write.is_update()
+                && amended.any(|it| {
+                    it.has_changed_since(rows.reader.branch.end_position)
+                        && it.get_status() != WriteStatus::Retracted
+                })
+        };
+        let mut heads = find_heads(history.writes.iter(), |write| &write.stamp);
+        heads.extend(history.writes.iter().filter(is_restored));
+        let (heads, mut moved_heads) = (&heads, Vec::new());
+
         for &head in heads {
             if rows.find_move(row, &[head])?.is_some()
                 && !rows.is_accepted_move(row, head, history)?

@@ -3,7 +3,7 @@
 //! A migrated row is the same row as its source. So the writes to each key on its path count as if they
 //! were to its present key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_migrate::Source;
@@ -236,9 +236,14 @@ impl<'a> KeyCheck<'a> {
                         && stamp.ancestors.get_prefix() < self.rows.older_write_end_position))
         };
         let key_writes = self.key_writes.iter().copied().filter(is_unchecked).collect_vec();
-        let mut updates = self.list_newest_updates();
-        updates.retain(|it| {
-            is_unchecked(it) && (it.write.has_base_row() || self.is_content_column(it.column))
+        let mut updates = self.list_present_updates();
+        let newest = list_newest_by_cell(&updates);
+        let is_newest =
+            |write: &TargetWrite| newest.contains(&(write.get_stamp().position, write.column));
+        updates.retain(|it| match it.write.has_base_row() {
+            // A restored increment counts although a later one descends from it.
+            true => is_unchecked(it) && (is_newest(it) || it.amended.is_some()),
+            false => is_unchecked(it) && is_newest(it) && self.is_content_column(it.column),
         });
         let prefixes =
             key_writes.iter().chain(&updates).map(|it| it.get_stamp().ancestors.get_prefix());
@@ -260,7 +265,11 @@ impl<'a> KeyCheck<'a> {
                 Some(_) if !write.write.has_base_row() => {
                     self.report_base_row(Rule::DifferentRows, write, &base_path)?
                 }
-                Some(column) => self.check_update(write, column, change, &path)?,
+                Some(_) if self.base.is_none() || change > RowChange::Inserted => {
+                    self.report_base_row(Rule::Delete, write, &path)?
+                }
+                Some(column) if is_newest(&write) => self.check_update(write, column, &path)?,
+                Some(_) => {}
                 None if write.write.has_base_row() => {
                     self.check_key_write(write, change, &path, &base_path)?
                 }
@@ -273,13 +282,10 @@ impl<'a> KeyCheck<'a> {
         Ok(())
     }
 
-    /// Returns the newest updates in effect of each cell of the row that has the key.
-    fn list_newest_updates(&self) -> Vec<TargetWrite<'a>> {
+    /// Returns the updates in effect of the row that has the key.
+    fn list_present_updates(&self) -> Vec<TargetWrite<'a>> {
         let updates = self.history.list_cell_writes().filter(TargetWrite::is_effective);
-        let updates = updates.filter(|it| self.list_later_removals(*it).is_empty());
-        let cells = updates.sorted_by_key(|it| it.column).collect_vec();
-        let cells = cells.chunk_by(|left, right| left.column == right.column);
-        cells.flat_map(|cell| find_heads(cell.iter(), |it| it.get_stamp())).copied().collect()
+        updates.filter(|it| self.list_later_removals(*it).is_empty()).collect()
     }
 
     /// Reports that the base row is not the one that the author of `write` had, or lacked.
@@ -300,18 +306,13 @@ impl<'a> KeyCheck<'a> {
         self.report(violation)
     }
 
-    /// Rules 3 and 6: the updated row still exists, and the older writes that `update` overwrote have
-    /// the status that they had for its author.
+    /// Rule 6: the older writes that `update` overwrote have the status that they had for its author.
     fn check_update(
         &mut self,
         update: TargetWrite,
         column: ColumnId,
-        change: RowChange,
         path: &[OlderKey],
     ) -> Result<()> {
-        if self.base.is_none() || change > RowChange::Inserted {
-            return self.report_base_row(Rule::Delete, update, path);
-        }
         let rule = self.table.get_column(column).and_then(|column| column.merge_rule);
         for older in path.iter().filter(|_| rule != Some(MergeRule::Sum)) {
             let cell = older.columns.iter().find(|it| it.0 == column).map(|it| it.1);
@@ -535,4 +536,11 @@ fn has_new_row(older: &OlderKey, stamp: &Stamp) -> bool {
     let writes = older.history.list_key_writes().filter(TargetWrite::is_effective).collect_vec();
     let newest = find_heads(writes.iter(), |it| it.get_stamp());
     newest.iter().any(|it| !it.write.is_delete() && !it.is_effective_for(stamp))
+}
+
+/// Returns the position and the column of each of `updates` that no other one of its cell descends from.
+fn list_newest_by_cell(updates: &[TargetWrite]) -> BTreeSet<(u64, Option<ColumnId>)> {
+    let cells = updates.iter().into_group_map_by(|it| it.column).into_values();
+    let heads = cells.flat_map(|cell| find_heads(cell.into_iter(), |it| it.get_stamp()));
+    heads.map(|it| (it.get_stamp().position, it.column)).collect()
 }

@@ -522,3 +522,37 @@ fn copy_delivers_losing_commit_to_other_branch() {
     world.assert_column("issue", "title", &[(1, 1), (2, 0)]);
     world.assert_column("issue", "views", &[(1, 15), (2, 0)]);
 }
+
+#[test]
+fn increment_is_not_restored_to_a_row_that_has_taken_its_key() {
+    for has_later_increment in [false, true] {
+        let mut world = create_upgraded_world(Migration::KeyUpdate);
+        world.commit_statements(FIRST, vec![update_issue(1, "views", 15)]);
+        assert!(world.revert_at(FIRST, 1));
+        let swap_codes: Statement = Box::new(|rows| {
+            [update_issue(1, "code", 2)(rows), update_issue(2, "code", 1)(rows)].concat()
+        });
+        world.commit_and_sync(SECOND, vec![swap_codes]);
+        world.sync_clone(FIRST, THEIRS);
+        if has_later_increment {
+            world.commit_and_sync(FIRST, vec![update_issue(1, "views", 1)]);
+        }
+        assert!(!world.revert_at(FIRST, 2));
+        world.assert_column("issue", "views", &[(1, has_later_increment.into()), (2, 10)]);
+    }
+}
+
+#[test]
+fn increment_is_not_restored_to_a_late_reinsert() {
+    let mut world = create_upgraded_world(Migration::Summary);
+    world.commit_statements(FIRST, vec![update_issue(2, "views", 5)]);
+    assert!(world.revert_at(FIRST, 1));
+    world.commit_and_sync(
+        SECOND,
+        vec![delete_row("issue", 2), insert_row("issue", 2, &[("owner", 1)])],
+    );
+    world.sync_clone(FIRST, THEIRS);
+    world.commit_and_sync(FIRST, vec![update_issue(2, "views", 1)]);
+    assert!(!world.revert_at(FIRST, 2));
+    world.assert_column("issue", "views", &[(1, 10), (2, 1)]);
+}

@@ -1,6 +1,7 @@
 //! The clients of a clone's remotes. None of them connects before its first request.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
@@ -40,6 +41,14 @@ impl ConnectionCache {
 
     pub fn insert_client(&self, client: Arc<RemoteClient>) {
         self.clients.lock().insert(client.get_url().to_string(), client);
+    }
+
+    /// Returns a second client of `url`. It lacks the leader's address, so waits spread over the nodes.
+    pub fn get_waiting_client(&self, url: &RemoteUrl) -> Result<Arc<RemoteClient>> {
+        Ok(Arc::clone(match self.clients.lock().entry(format!("waiting {url}")) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(open_client(url.clone(), &self.options, None)?),
+        }))
     }
 
     /// Returns the total length of the responses that the clients have received.

@@ -47,6 +47,7 @@ pub(crate) fn wait_for_commit(
     let branch = &workspace.state.branch;
     let (mut cursor, version) = (branch.published.into(), branch.published_version);
     drop(workspace);
+    let client = connections.get_waiting_client(remote.client.get_url())?;
     loop {
         let request = FeedRequest {
             database_id: remote.database_id,
@@ -56,11 +57,11 @@ pub(crate) fn wait_for_commit(
             known_version: Some(version),
             max_wait: timeout.saturating_sub(start_time.elapsed()),
         };
-        let page = remote.client.read_feed(remote.get_name(), request)?;
+        let page = client.read_feed(remote.get_name(), request)?;
         if page.version != version || page.commits.iter().any(|commit| !commit.info.is_part) {
             return Ok(true);
         }
-        if page.is_at_end && start_time.elapsed() >= timeout {
+        if page.is_at_end && page.commits.is_empty() && start_time.elapsed() >= timeout {
             return Ok(false);
         }
         cursor = page.cursor;

@@ -183,7 +183,7 @@ impl Watcher {
                 max_wait,
                 ..FeedRequest::default()
             })?;
-            is_at_end = page.is_at_end;
+            is_at_end = page.is_at_end && page.commits.is_empty();
             self.add_page(page);
         }
         Ok(true)

@@ -372,6 +372,17 @@ fn watchers_miss_and_repeat_nothing_while_each_node_stops() {
 }
 
 #[test]
+fn node_without_a_quorum_does_not_say_that_there_is_no_commit() {
+    let cluster = TestCluster::start_for_failover();
+    let mut remote = Remote::start_on(cluster, &TRACKER_MIGRATIONS, TRACKER_ROWS);
+    drop(remote.create_clone("reader"));
+    let options = Options { retry_timeout: Some(Duration::from_secs(3)), ..remote.get_options() };
+    let mut watcher = watch(&remote.open_clone("reader", options), WatchStart::Clone, None);
+    (0..2).for_each(|index| remote.cluster.stop_node(index));
+    assert_fails(watcher.wait_for_commit(Duration::ZERO).map(drop), ErrorCode::Unavailable);
+}
+
+#[test]
 fn waiting_pull_ends_with_a_commit_a_migration_or_its_timeout() {
     let remote = start_remote();
     let [writer, reader] = ["writer", "reader"].map(|name| remote.create_clone(name));

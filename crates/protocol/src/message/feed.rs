@@ -96,7 +96,8 @@ pub struct FeedPage {
     pub commits: Vec<FeedCommit>,
     /// The position from which the next page continues.
     pub cursor: Cursor,
-    /// Whether `cursor` was the end of the log.
+    /// Whether `cursor` was the end of the node's log. If the page has no commits, that log had every
+    /// commit that was acknowledged before the request.
     pub is_at_end: bool,
 }
 

@@ -14,6 +14,7 @@ use anabranch_protocol::{
 };
 use anabranch_table::{RowId, Schema, TableId};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::time::{Instant, timeout_at};
@@ -21,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::admission::Admission;
 use crate::authorization::authorize_token;
 use crate::error::{Result, ServerError};
-use crate::response::encode_reply;
+use crate::response::{encode_reply, encode_result};
 use crate::state::{BranchLog, BranchLogId, State};
 use crate::state_store::StateStore;
 use crate::storage::Storage;
@@ -43,10 +44,12 @@ const ESTIMATED_ENTRY_COUNT: usize = 8192;
 const MEMORY_FACTOR: usize = 3;
 /// A watcher at the end of the log gets a page at most once in this time for each waiting watcher, so
 /// that many watchers of a busy branch get its commits in batches. See `journal/change-feed.md`.
-const INTERVAL_PER_WATCHER: Duration = Duration::from_micros(50);
-const MAX_INTERVAL: Duration = Duration::from_millis(25);
+const INTERVAL_PER_WATCHER: Duration = Duration::from_micros(100);
+const MAX_INTERVAL: Duration = Duration::from_millis(30);
 /// A timer is not more precise.
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
+/// For this long after a read barrier, a node serves commits without another one.
+const MAX_BARRIER_AGE: Duration = Duration::from_millis(250);
 
 struct DividedEntry {
     reference: EntryReference,
@@ -81,6 +84,8 @@ pub(crate) struct FeedHandler {
     entries: Cache<(BranchLogId, u64), Arc<DividedEntry>, EntryWeighter>,
     /// Each pending request holds a reference.
     pending_requests: Arc<()>,
+    /// The start of a read barrier that has succeeded, and the generation of its state.
+    last_barrier: Mutex<Option<(Instant, u64)>>,
 }
 
 impl FeedHandler {
@@ -93,51 +98,73 @@ impl FeedHandler {
             .expect("the options are constant and valid");
         let entries =
             Cache::with_options(options, EntryWeighter, Default::default(), Default::default());
-        Self { storage, states, admission, entries, pending_requests: Arc::default() }
+        let (pending_requests, last_barrier) = Default::default();
+        Self { storage, states, admission, entries, pending_requests, last_barrier }
     }
 
-    /// `state` has every command that was committed before the request. Later states hold only
-    /// committed commands too, so a reply after the wait needs no second read barrier.
+    /// An applied state holds only committed commands, so a page with commits is right even if the node
+    /// lags. It needs only a recent read barrier, which shows that the node still belongs to the cluster.
+    /// Any other reply says that something does not exist, and needs a barrier of its own.
     pub(super) async fn reply_with_page(
         self: &Arc<Self>,
         token: TokenHash,
-        mut state: Arc<State>,
         path: BranchPath,
-        mut request: FeedRequest,
+        request: FeedRequest,
     ) -> Result<Bytes> {
-        let deadline = Instant::now() + request.max_wait.min(MAX_FEED_WAIT);
-        let (generation, mut applied) = (state.generation, self.states.watch_applied());
         let _pending = Arc::clone(&self.pending_requests);
-        let interval = self.compute_interval(&state, &path, &request);
+        let deadline = Instant::now() + request.max_wait.min(MAX_FEED_WAIT);
+        let interval = self.compute_interval(&self.states.get_applied(), &path, &request);
         if interval >= MIN_INTERVAL {
-            drop(state);
             tokio::time::sleep(interval).await;
-            state = self.states.get_applied_of(generation)?;
-            authorize_token(&state, token, Role::Read)?;
         }
+        let last_barrier = *self.last_barrier.lock();
+        if let Some((time, generation)) = last_barrier
+            && time.elapsed() < MAX_BARRIER_AGE
+            && request.cursor.is_some()
+            && let Ok(page) = self.wait_for_page(token, generation, &path, &request, deadline).await
+            && !page.commits.is_empty()
+        {
+            return Ok(encode_reply(&page));
+        }
+        let time = Instant::now();
+        let generation = self.states.read_current().await?.generation;
+        *self.last_barrier.lock() = Some((time, generation));
+        encode_result(self.wait_for_page(token, generation, &path, &request, deadline).await)
+    }
+
+    /// Reads applied states until one has a commit or an upgrade, or until `deadline`.
+    async fn wait_for_page(
+        self: &Arc<Self>,
+        token: TokenHash,
+        generation: u64,
+        path: &BranchPath,
+        request: &FeedRequest,
+        deadline: Instant,
+    ) -> Result<FeedPage> {
+        let (mut request, mut applied) = (request.clone(), self.states.watch_applied());
         loop {
+            let state = self.states.get_applied_of(generation)?;
+            authorize_token(&state, token, Role::Read)?;
             let (database_id, entry) = (request.database_id, request.cursor.map(|it| it.entry));
             let nodes = self.storage.get_nodes();
-            state.require_history(nodes, &path, &ExpectedHistory { database_id, entry })?;
-            let log = Arc::clone(state.get_log(&path)?);
+            state.require_history(nodes, path, &ExpectedHistory { database_id, entry })?;
+            let log = Arc::clone(state.get_log(path)?);
             let page = self.read_page(&log, &request).await?;
             let is_same_version = request.known_version == Some(page.version);
             if !page.commits.is_empty() || !page.is_at_end || !is_same_version {
-                return Ok(encode_reply(&page));
+                return Ok(page);
             }
             request.cursor = Some(page.cursor);
             let seen = (log.id, log.branch.get_tip());
             // A waiting request must not keep an old state in memory.
             drop((log, state));
             let has_changed = |state: &Arc<State>| {
-                !state.get_log(&path).is_ok_and(|log| (log.id, log.branch.get_tip()) == seen)
+                !state.get_log(path).is_ok_and(|log| (log.id, log.branch.get_tip()) == seen)
             };
             let wait = async { applied.wait_for(has_changed).await.is_ok() };
             if Instant::now() >= deadline || timeout_at(deadline, wait).await != Ok(true) {
-                return Ok(encode_reply(&page));
+                return Ok(page);
             }
-            state = self.states.get_applied_of(generation)?;
-            authorize_token(&state, token, Role::Read)?;
         }
     }
 

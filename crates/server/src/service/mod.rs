@@ -1,8 +1,9 @@
 //! The handlers of clients' requests.
 //!
-//! Every request is authorized against the state after a read barrier, with three exceptions that
+//! Every request is authorized against the state after a read barrier, with four exceptions that
 //! use the applied state: the node's own status, which must work without a quorum, a relayed request,
-//! which the leader authorizes again, and a push, whose round checks for a later revocation.
+//! which the leader authorizes again, a push, whose round checks for a later revocation, and a page of
+//! the feed, whose commits all precede any revocation that its state lacks.
 //! The restrictions of a token are checked before all of that, in `access`.
 
 mod access;
@@ -167,6 +168,9 @@ impl ClientService {
             Request::Sync(path, request) => {
                 self.handlers.sync.handle_sync(token, path, *request, reservation).await
             }
+            Request::ReadFeed(path, request) => {
+                self.handlers.feed.reply_with_page(token, path, *request).await
+            }
             Request::Relay(request) => relay_request(&self.cluster, token, request).await,
             Request::GetNodeStatus => {
                 let mut status = self.handlers.reporter.get_node_status();
@@ -184,14 +188,14 @@ impl ClientService {
                 if role == Role::Admin && self.cluster.get_leadership().is_ok() {
                     tracing::info!(token_id, request = request.get_name(), "admin request");
                 }
-                self.dispatch_authorized((token, &record), state, request, reservation).await
+                self.dispatch_authorized(&record, state, request, reservation).await
             }
         }
     }
 
     async fn dispatch_authorized(
         &self,
-        (token, record): (TokenHash, &TokenRecord),
+        record: &TokenRecord,
         state: Arc<State>,
         request: Request,
         reservation: Reservation,
@@ -201,15 +205,12 @@ impl ClientService {
             &self.handlers;
         let access = self.handlers.chunk_proofs.get_access(record);
         match request {
-            R::Sync(..) | R::Relay(_) | R::GetNodeStatus => {
+            R::Sync(..) | R::ReadFeed(..) | R::Relay(_) | R::GetNodeStatus => {
                 unreachable!("dispatch_request handles these")
             }
             R::GetEntries { path, first, last } => {
                 let request = EntryRequest::new(&state, &path, first, last)?;
                 pages.reply_with_page(request).await
-            }
-            R::ReadFeed(path, request) => {
-                self.handlers.feed.reply_with_page(token, state, path, *request).await
             }
             R::GetBranch { path, version, oldest_version } => {
                 encode_result(downloads.lease_branch(state, path, version, oldest_version).await)

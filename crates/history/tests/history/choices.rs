@@ -1,11 +1,15 @@
 //! The choice of a side and the revert of a commit, with the rows and the work that they give.
 
+use std::sync::Arc;
+
 use anabranch_history::resolve::{ResolveOptions, WriteReport};
 use anabranch_history::{
-    Branch, Commit, CommitContent, Conflict, ConflictKind, HistoryError, LogTimeline, MergeOutcome,
-    MergeRequest, Parent, Side, Timeline,
+    Branch, Commit, CommitContent, Conflict, ConflictKind, History, HistoryError, LogTimeline,
+    MergeOutcome, MergeRequest, Parent, Side, Timeline,
 };
 use anabranch_sql::{Engine, ResultSet, Transaction, parse_statements};
+use anabranch_store::MemoryStore;
+use anabranch_tree::{BulkContext, NodeStore};
 use itertools::Itertools;
 
 use crate::cost::CountingTimeline;
@@ -250,6 +254,96 @@ fn resolution_reads_equally_many_records_with_a_hundredfold_backlog() {
             Divergence::new(&base, &statements, theirs).count_work(winner)
         });
         assert_eq!(counts[0], counts[1], "{winner:?}");
+    }
+}
+
+/// The remote's commit, our commit, and the kind of their conflict. The migration copies each row.
+const BACKLOG_CASES: [(&str, &str, ConflictKind); 6] = [
+    (
+        "UPDATE t SET title = 'a' WHERE id = 1",
+        "UPDATE t SET title = 'b' WHERE id = 1",
+        ConflictKind::Cell,
+    ),
+    (
+        "DELETE FROM t WHERE id = 1",
+        "UPDATE t SET title = 'b' WHERE id = 2",
+        ConflictKind::Existence,
+    ),
+    (
+        "UPDATE t SET id = 4 WHERE id = 1",
+        "UPDATE t SET title = 'b' WHERE id = 1",
+        ConflictKind::Existence,
+    ),
+    (
+        "DELETE FROM t WHERE id = 3",
+        "INSERT INTO t (id, parent) VALUES (4, 3)",
+        ConflictKind::ForeignKey,
+    ),
+    (
+        "UPDATE t SET slug = 7 WHERE id = 1",
+        "UPDATE t SET slug = 7 WHERE id = 3",
+        ConflictKind::Unique,
+    ),
+    (
+        "UPDATE t SET stock = 0 WHERE id = 1",
+        "UPDATE t SET stock = 1 WHERE id = 1",
+        ConflictKind::Check,
+    ),
+];
+
+/// Returns the lookups, the index records and the chunks that a clone without a cache reads to make `winner` win.
+fn measure_resolution(
+    store: &Arc<MemoryStore>,
+    divergence: &mut Divergence,
+    winner: Side,
+) -> [usize; 3] {
+    let Database { history, branch } = &divergence.theirs;
+    let timeline = CountingTimeline::new(divergence.theirs.build_write_index());
+    let nodes = history.get_nodes();
+    let branch = nodes.get_object(&nodes.put_object(branch, &[]).unwrap()).unwrap();
+    let history = history.with_context(BulkContext::new(&NodeStore::new(store.clone())));
+    divergence.theirs = Database { history, branch };
+    let initial_count = store.get_read_count();
+    let resolved = divergence.resolve_with(&timeline, true, |_| winner).unwrap();
+    assert!(resolved.database.is_some() && !resolved.report.discarded.is_empty());
+    let chunk_count = store.get_read_count() - initial_count;
+    [timeline.lookup_count.into_inner(), timeline.record_count.into_inner(), chunk_count]
+}
+
+/// The backlog follows the conflicting commit, and updates other rows of the same table.
+#[test]
+fn work_of_each_kind_of_resolution_does_not_follow_the_backlog() {
+    let store = Arc::new(MemoryStore::default());
+    let history = History::new(BulkContext::new(&NodeStore::new(store.clone())));
+    let base = Database { history, branch: Branch::default() }
+        .migrate(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT, slug INTEGER UNIQUE,
+             stock INTEGER NOT NULL DEFAULT 2 MERGE SUM CHECK (stock >= 0),
+             parent INTEGER REFERENCES t ON DELETE CASCADE ON UPDATE CASCADE)",
+        )
+        .execute("INSERT INTO t (id, parent) VALUES (1, NULL), (2, 1), (3, NULL), (9, NULL)");
+    for (their_sql, our_sql, kind) in BACKLOG_CASES {
+        let update =
+            |it: Database, index| it.execute(&format!("UPDATE t SET title = {index} WHERE id = 9"));
+        let short = (0..10).fold(base.execute(their_sql), update);
+        let long = (10..1000).fold(short.clone(), update);
+        for is_late in [false, true] {
+            let mut divergences = [&short, &long].map(|theirs| {
+                let migrate = || theirs.migrate("ALTER TABLE t ADD COLUMN note TEXT");
+                Divergence::new(&base, &[our_sql], if is_late { migrate() } else { theirs.clone() })
+            });
+            assert_eq!(divergences[0].resolve(Side::Theirs).kinds, [kind]);
+            for winner in [Side::Ours, Side::Theirs] {
+                let [short, long] =
+                    divergences.each_mut().map(|it| measure_resolution(&store, it, winner));
+                let context = format!("{our_sql}, {is_late}, {winner:?}: {short:?}, {long:?}");
+                // The search for a commit doubles its range, and the tree of the longer log has more levels.
+                assert!(
+                    long[0] <= 2 * short[0] && long[1] == short[1] && long[2] <= short[2] + 12,
+                    "{context}"
+                );
+            }
+        }
     }
 }
 

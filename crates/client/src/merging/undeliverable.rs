@@ -1,6 +1,6 @@
 //! Takes commits that a branch can never accept out of a merge, so that their descendants still are.
 //!
-//! Such a commit writes to a retired version, or to an input of an irreproducible migration. A graft
+//! Such a commit writes to a retired version, or to an input of an irreproducible migration, or amends such a commit. A graft
 //! replaces it, so no other commit changes its ID. That happens only while another branch keeps the
 //! commit itself.
 
@@ -29,14 +29,25 @@ pub(crate) fn list_undeliverable_commits(
     if commits.iter().all(|commit| history.require_deliverable(target, commit).is_ok()) {
         return Ok(undeliverable);
     }
+    // For each undeliverable commit, one that the target refuses by itself.
+    let mut causes = HashMap::<CommitId, Commit>::new();
     for (commit, _) in
         history.list_missing_and_repeated_commits(target, &LogTimeline::default(), commits)?
     {
-        match history.require_deliverable(target, &commit) {
+        let mut result = history.require_deliverable(target, &commit);
+        // Retracting a moved row would leave the insert that the undeliverable move has retracted.
+        for amended in commit.amendments.iter().filter_map(|it| causes.get(&it.target)) {
+            result = result.and_then(|()| history.require_deliverable(target, amended));
+        }
+        match result {
             Err(
                 cause @ (HistoryError::RetiredVersion(_)
                 | HistoryError::IrreproducibleMigration { .. }),
-            ) => undeliverable.push((commit, cause)),
+            ) => {
+                let mut amended = commit.amendments.iter().filter_map(|it| causes.get(&it.target));
+                causes.insert(commit.id(), amended.next().unwrap_or(&commit).clone());
+                undeliverable.push((commit, cause));
+            }
             result => result?,
         }
     }

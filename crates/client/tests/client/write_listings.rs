@@ -259,3 +259,58 @@ fn side_that_a_renumbered_insert_blocks_wins_without_renumbering() {
         run_scenario(schema, "INSERT INTO notes VALUES (2, NULL)", &script);
     }
 }
+
+#[test]
+fn statement_at_an_older_version_conflicts_with_a_newer_delete_of_its_row() {
+    for (side, expected) in [("ours", "1"), ("theirs", "0")] {
+        let script = format!(
+            "b commit UPDATE issues SET title = 'ours' WHERE id = 1
+             a push UPDATE issues SET title = 'theirs' WHERE id = 1
+             a publish CREATE TABLE labels (id INTEGER PRIMARY KEY)
+             a push DELETE FROM issues WHERE id = 1
+             b migrate
+             b sync => conflict
+             b attempt UPDATE issues SET title = 'both' WHERE id = 1
+             b conflicts => existence
+             b resolve {side}
+             b conflicts
+             b sync
+             remote SELECT count(*) FROM issues WHERE title = 'both' => {expected}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+/// The resolution moves the event and discards a write of version 1. The revert retracts the moved event.
+#[test]
+fn revert_of_a_row_that_an_undeliverable_resolution_has_moved_is_undeliverable() {
+    let schema = format!(
+        "{SCHEMA}; CREATE TABLE events (id UUID, kind TEXT, CONTENT KEY id ON DUPLICATE KEEP)"
+    );
+    let script = "c commit UPDATE issues SET title = 'theirs' WHERE id = 1
+        a publish CREATE TABLE labels (id INTEGER PRIMARY KEY)
+        b migrate
+        c migrate
+        c push INSERT INTO events (kind) VALUES ('x')
+        b commit UPDATE issues SET title = 'ours' WHERE id = 1
+        b commit INSERT INTO events (kind) VALUES ('x'); INSERT INTO issues VALUES (3, 'reverted')
+        b branch insert
+        b pull ours
+        b revert insert
+        a retire 1
+        b sync => version
+        b finish ours => issues 1 title
+        remote SELECT count(*), (SELECT count(*) FROM events) FROM issues WHERE id = 3 => 1|2";
+    run_scenario(&schema, ROWS, script);
+}
+
+#[test]
+fn update_that_depends_on_a_losing_swap_loses_without_the_earlier_insert_of_its_key() {
+    let script = "a commit INSERT INTO issues VALUES (3, 'inserted')
+        a commit UPDATE issues SET id = 5 - id WHERE id IN (2, 3)
+        a push UPDATE issues SET title = 'moved' WHERE id = 3
+        b commit INSERT INTO comments VALUES (8, 2)
+        b finish ours => issues 2, issues 3, issues 3 title
+        remote SELECT * FROM issues => 1|old, 2|old, 3|inserted";
+    run_scenario(SCHEMA, ROWS, script);
+}

@@ -41,7 +41,7 @@ use anabranch_table::{RowId, SchemaVersion, Snapshot};
 use anabranch_tree::{Tree, map_batch, persist_trees};
 use parking_lot::Mutex;
 
-pub(crate) use self::amended::WriteStatus;
+pub(crate) use self::amended::{AmendedWrite, WriteStatus};
 pub(crate) use self::cell::DecodedWrite;
 use self::consequence::{ConsequenceCheck, RedirectFinder, RedirectedRows, limit_redirects};
 pub(crate) use self::counter::add_difference;

@@ -44,7 +44,10 @@ impl Choice<'_> {
     /// continue, whose losing values would otherwise return. Increments do not hide each other.
     fn select_named_causes(&self, conflict: &Conflict, rows: &Snapshot) -> Result<Causes> {
         let mut losing = Vec::<WriteTarget>::new();
-        for target in &conflict.causes {
+        // The writes that precede a discarded one lose only if no other can.
+        let causes = conflict.causes.iter().map(|it| Ok((self.has_only_earlier_writes(it)?, it)));
+        for (_, target) in causes.collect::<Result<Vec<_>>>()?.into_iter().sorted_by_key(|it| it.0)
+        {
             let has_cells = losing.first().is_some_and(|it| it.column.and(target.column).is_some());
             let is_selected = match conflict.kind {
                 _ if !has_cells => losing.is_empty(),
@@ -73,6 +76,16 @@ impl Choice<'_> {
                 .extend(keys.into_iter().filter(|key| self.resolution.restores.contains_key(key)));
         }
         Ok(causes)
+    }
+
+    /// Returns whether each remaining write of the losing side to `target` precedes a discarded one.
+    fn has_only_earlier_writes(&self, target: &WriteTarget) -> Result<bool> {
+        let Some(restore) = self.resolution.restores.get(target) else { return Ok(false) };
+        let history = self.sides.read_target(target)?;
+        let stamps = self.sides.list_exclusive(self.get_loser(), &history);
+        let newest = stamps.iter().rfind(|it| restore.is_discarded(it));
+        Ok(newest
+            .is_some_and(|by| stamps.iter().all(|it| restore.is_discarded(it) || by.includes(it))))
     }
 
     /// One row keeps the value: a row that the losing side has not given it, or else the one that it

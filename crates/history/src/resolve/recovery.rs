@@ -26,13 +26,11 @@ impl ConflictedMerge<'_> {
         winner: Side,
     ) -> Result<Vec<Assignment>> {
         let Some(version) = conflicts.first().map(|it| it.version) else { return Ok(Vec::new()) };
-        Sides::run(self, |sides| {
+        Sides::run_with_window(self, true, |sides| {
             if sides.writes.reader.recovery_grafts.is_empty() {
                 return Ok(Vec::new());
             }
-            let prefixes = sides.incoming.commits.iter().map(|it| it.ancestors.get_prefix());
-            let first_position = prefixes.min().unwrap_or(0);
-            let recovery = Recovery { sides, version, winner, first_position };
+            let recovery = Recovery { sides, version, winner };
             let conflicts = conflicts.iter().filter(|it| it.consequences.is_empty());
             let found = conflicts.map(|it| Ok((it.kind, recovery.list_assignments(it)?)));
             let mut found = found.collect::<Result<Vec<_>>>()?;
@@ -50,8 +48,6 @@ struct Recovery<'a> {
     sides: &'a Sides<'a>,
     version: SchemaVersion,
     winner: Side,
-    /// Every incoming commit descends from those below this position.
-    first_position: u64,
 }
 
 impl Recovery<'_> {
@@ -136,8 +132,13 @@ impl Recovery<'_> {
     fn list_writes(&self, version: SchemaVersion, row: &RowId) -> Result<Vec<DecodedWrite>> {
         let schema = self.sides.merge.history.get_schema(self.sides.merge.merged, version)?;
         let Some(table) = schema.get_table(row.table) else { return Ok(Vec::new()) };
-        let (mut writes, _) =
-            self.sides.writes.list_live(version, table, &row.key, self.first_position, |_| true)?;
+        let (mut writes, _) = self.sides.writes.list_live(
+            version,
+            table,
+            &row.key,
+            self.sides.first_position,
+            |_| true,
+        )?;
         writes.retain(|write| !self.sides.is_resolving(&write.stamp));
         Ok(writes)
     }
@@ -190,7 +191,8 @@ impl Recovery<'_> {
         let ConflictedMerge { history, branch, merged, .. } = *self.sides.merge;
         let schema = history.get_schema(merged, self.version)?;
         let table = get_table(&schema, row.table)?;
-        let (position, mut writes) = (self.first_position, self.list_writes(self.version, row)?);
+        let (position, mut writes) =
+            (self.sides.first_position, self.list_writes(self.version, row)?);
         writes.retain(|write| !write.is_provisional());
         let is_logged = |write: &DecodedWrite| write.stamp.position < branch.end_position;
         let count_successors =

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::sides::Sides;
 use super::{Resolution, Side, WriteReport};
-use crate::merge::{DecodedWrite, TargetHistory, WriteStatus};
+use crate::merge::{AmendedWrite, DecodedWrite, TargetHistory, WriteStatus};
 use crate::operation::{AUTOMATIC_OPERATION_FLAG, is_automatic_operation};
 use crate::stamp::{Stamp, find_heads};
 use crate::{
@@ -189,7 +189,7 @@ impl Resolution {
     }
 
     /// Returns the writes of `loser` to `first` with the rest of their operations, and its later writes to
-    /// those further targets. Its earlier ones stand, unless the winner has written that target or a side has amended it.
+    /// those further targets. Its earlier ones stand, unless the winner has written that target or a side has changed a status in it.
     pub(super) fn collect_operation(
         &self,
         sides: &Sides,
@@ -204,9 +204,16 @@ impl Resolution {
         while let Some((target, cause)) = pending.pop() {
             let history = sides.read_target(&target)?;
             let mut losing = self.list_losing(sides, loser, &target, &history);
-            let mut amendments = history.list_amended().flat_map(|it| it.get_amendments());
+            let keeps_status = |write: &AmendedWrite| {
+                let status = write.get_status_in_view(|it| {
+                    sides.find_side(it).is_none() && !sides.is_resolving(it)
+                });
+                let mut own =
+                    write.get_amendments().iter().filter(|it| sides.find_side(&it.0).is_some());
+                own.all(|it| (it.1 == AmendmentKind::Retract) == (status == WriteStatus::Retracted))
+            };
             if let Some(cause) = cause
-                && amendments.all(|(stamp, _)| sides.find_side(stamp).is_none())
+                && history.list_amended().all(keeps_status)
                 && sides.list_exclusive(loser.to_opposite(), &history).is_empty()
             {
                 losing.retain(|stamp| stamp.includes(&cause));

@@ -45,6 +45,16 @@ impl Sides<'_> {
         merge: &ConflictedMerge,
         operation: impl FnOnce(&Sides) -> Result<T>,
     ) -> Result<T> {
+        Self::run_with_window(merge, false, operation)
+    }
+
+    /// Like [`Self::run`]. With `reads_pulled_writes`, the lookups also return the writes that both sides have,
+    /// but that one of the incoming commits lacks.
+    pub fn run_with_window<T>(
+        merge: &ConflictedMerge,
+        reads_pulled_writes: bool,
+        operation: impl FnOnce(&Sides) -> Result<T>,
+    ) -> Result<T> {
         let ConflictedMerge { history, branch, timeline, request, parts, .. } = *merge;
         let (mut reader, incoming) = index_commits(history, branch, timeline, request)?;
         reader.load_recovery_grafts(&incoming)?;
@@ -59,7 +69,10 @@ impl Sides<'_> {
         let stamps = stamps.filter(|it| !resolving_ids.contains(&it.id) && !parts.contains(&it.id));
         let stamps = stamps.collect_vec();
         let incoming_tips = find_heads(stamps.iter(), |it| it).into_iter().cloned().collect_vec();
-        let prefix = incoming_tips.iter().map(|tip| tip.ancestors.get_prefix()).max();
+        let prefix = match reads_pulled_writes {
+            true => incoming.commits.iter().map(|it| it.ancestors.get_prefix()).min(),
+            false => incoming_tips.iter().map(|tip| tip.ancestors.get_prefix()).max(),
+        };
         operation(&Sides {
             merge,
             writes: WriteReader { history, branch: merge.merged, reader: &reader },

@@ -8,6 +8,8 @@ mod remote;
 mod source_log;
 mod uncommitted;
 
+use std::collections::HashSet;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{
     Branch, Commit, CommitKind, Conflict, History, LogTimeline, MergeRequest, Parent, Upgrade,
@@ -103,7 +105,10 @@ impl StageMerger<'_> {
         let result = merge_uncommitted(self, &mut new)?;
         if result.is_ok() {
             drop_retracted_commits(&mut new)?;
-            for writes in self.drafts.iter().map(Draft::create_report) {
+            let mut discarded = HashSet::new();
+            for mut writes in self.drafts.iter().map(Draft::create_report) {
+                // A choice for the uncommitted changes can repeat one for the commits.
+                writes.discarded.retain(|write| discarded.insert(write.clone()));
                 let listing =
                     WriteListing::from_report(old.get_history(), new.get_head(), &writes)?;
                 report.writes.append_listing(listing);

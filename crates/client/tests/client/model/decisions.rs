@@ -65,6 +65,7 @@ impl User<'_> {
     ) -> String {
         let mut receipts = String::new();
         for conflict in conflicts.iter().filter(|it| it.kind == ConflictKind::Cell) {
+            let version = conflict.schema_version.0.min(self.get_published_version());
             let cells = if side == Side::Ours { &conflict.ours } else { &conflict.theirs };
             let Some(row) = self.record.list_named_rows(conflict).pop_first() else { continue };
             for (name, value) in
@@ -81,8 +82,8 @@ impl User<'_> {
                     effect: Effect::Set(column),
                     value: if let Value::Integer(value) = value { Some(*value) } else { None },
                     seen,
-                    version: conflict.schema_version.0,
-                    newest_version: conflict.schema_version.0,
+                    version,
+                    newest_version: version,
                     cancels_insert: false,
                 };
                 self.record.statement_count += 1;
@@ -138,10 +139,6 @@ impl User<'_> {
             if contents.receipts.contains(&id) {
                 // The statements count as ours in the later rounds.
                 choices.our_writes.insert(id);
-                // It changes nothing in a row that a migration has dropped with that value.
-                let is_dropped =
-                    write.value.is_some_and(|it| self.record.ledger.dropped.contains(&it));
-                self.record.ledger.overruled.extend(is_dropped.then_some(id));
                 let is_retired = write.version <= self.record.forcibly_retired_version;
                 self.record.ledger.withdrawn.extend(is_retired.then_some(id));
                 self.record.ledger.writes.insert(id, write);
@@ -183,7 +180,11 @@ impl User<'_> {
             choices.defeated.extend(newest.into_iter().filter(is_defeated));
             discarded.push(ids);
         }
-        self.check_scope(&choices, &discarded)?;
+        // The ledger has an update of `is_spam` as that of the body in the same statement.
+        let flags = listing.discarded.iter().filter(|it| it.column.as_deref() == Some("is_spam"));
+        let bodies = flags.map(|it| ListedWrite { column: Some("body".into()), ..it.clone() });
+        let flagged = bodies.map(|it| self.find_listed_writes(&it, &uncommitted));
+        self.check_scope(&choices, &discarded.iter().cloned().chain(flagged).collect_vec())?;
         self.record.ledger.overruled.extend(discarded.concat());
         for listed in &listing.kept {
             let ids = self.find_listed_writes(listed, &uncommitted);
@@ -202,9 +203,8 @@ impl User<'_> {
             let (row, ledger) =
                 (self.record.find_row(&loss.table, &loss.key), &mut self.record.ledger);
             let known = choices.our_writes.union(&choices.their_writes);
-            ledger
-                .overruled
-                .extend(known.filter(|id| Some(&ledger.writes[id].row) == row.as_ref()));
+            ledger.dropped.extend(known.filter(|id| Some(&ledger.writes[id].row) == row.as_ref()));
+            ledger.overruled.extend(&ledger.dropped);
         }
         match choices.defeated.iter().find(|&&id| self.record.ledger.is_visible(id, &contents)) {
             Some(id) => Err(format!("visible loser of a conflict: write {id}, in {contents:?}")),

@@ -171,7 +171,12 @@ impl Ledger {
             self.note_deletions.intersection(&contents.receipts).map(|id| &self.writes[id]);
         let is_deleted_note = write.effect == Effect::Set("note")
             && deletes.any(|delete| delete.row == write.row && delete.seen.contains(&id));
-        self.overruled.contains(&id) || self.withdrawn.contains(&id) || is_deleted_note
+        // A statement that repeats a value changes nothing in a row that a migration drops with that value.
+        let is_dropped = write.value.is_some_and(|it| self.dropped.contains(&it));
+        self.overruled.contains(&id)
+            || self.withdrawn.contains(&id)
+            || is_deleted_note
+            || is_dropped
     }
 
     /// Returns whether the update `id` is visible although a concurrent delete of its row stands.
@@ -180,6 +185,7 @@ impl Ledger {
         let is_concurrent_delete = |other_id: &WriteId| {
             let other = &self.writes[other_id];
             (other.effect, &other.row) == (Effect::Delete, &write.row)
+                && !other.cancels_insert
                 && !self.has_newer_row(other, &write.row, contents)
                 && !(self.is_excused(*other_id, contents)
                     || self.has_other_key(*other_id, contents)
@@ -251,12 +257,18 @@ impl Ledger {
                     Effect::Set(_) | Effect::Increment(_) => false,
                 }
         };
-        if later.clone().any(removes_row) {
+        // A statement that repeats a value changes nothing for an author who had that value.
+        let is_repetition = |it: &(&WriteId, &Write)| {
+            id >= FIRST_STATEMENT_ID
+                && contents.receipts.contains(it.0)
+                && write.value.is_none_or(|value| it.1.seen.contains(&value))
+        };
+        if later.clone().chain(self.writes.iter().filter(is_repetition)).any(removes_row) {
             return true;
         }
         let Some(cells) = contents.rows.get(&write.row) else {
             return write.effect == Effect::Delete
-                || contents.orphaned_notes.contains(&id)
+                || write.value.is_some_and(|it| contents.orphaned_notes.contains(&it))
                 || later.any(overwrites);
         };
         let is_losing_delete = |id: &WriteId| {

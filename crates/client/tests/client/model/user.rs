@@ -156,6 +156,11 @@ impl User<'_> {
             .is_ok()
     }
 
+    /// Returns the clone's schema version, without an experiment.
+    pub fn get_published_version(&self) -> u32 {
+        self.clone.get_status().unwrap().schema_version.0 - u32::from(self.is_experimenting())
+    }
+
     /// Returns whether `side` must be able to win every conflict. In a branch merge, the losing write
     /// can be at a retired version, where nothing can be discarded.
     fn must_win(&self, side: Side) -> bool {
@@ -373,8 +378,7 @@ impl User<'_> {
 
     /// Adds a write of the current action to the ledger, and returns the insert of its receipt.
     pub fn record_write(&mut self, row: &str, effect: Effect, seen: BTreeSet<WriteId>) -> String {
-        let version =
-            self.clone.get_status().unwrap().schema_version.0 - u32::from(self.is_experimenting());
+        let version = self.get_published_version();
         let id = self.record.action_number;
         if version <= self.record.forcibly_retired_version {
             self.record.ledger.withdrawn.insert(id);

@@ -72,6 +72,14 @@ pub fn list_discardable_changes(ledger: &Ledger, sides: [&EventSet; 2]) -> Chang
         };
         ledger.list_changes(&known).map(|(id, _)| id).filter(is_own).collect_vec()
     };
+    // A later write can have ended the conflict of a change with a concurrent or a discarded one.
+    let has_hidden_conflict = |id: ChangeId| {
+        ledger.list_changes(&known).any(|(other, _)| {
+            let is_concurrent = !ledger.has_seen(id.0, other.0) && !ledger.has_seen(other.0, id.0);
+            let is_discarded = ledger.get_status(other, &known) != Status::Required;
+            id.0 != other.0 && meets(id, other) && (is_concurrent || is_discarded)
+        })
+    };
     let own_changes = [0, 1].map(list_own_changes);
     let mut discardable = ChangeSet::new();
     for (index, own) in own_changes.iter().enumerate() {
@@ -85,11 +93,16 @@ pub fn list_discardable_changes(ledger: &Ledger, sides: [&EventSet; 2]) -> Chang
         let mut pending = own.iter().filter(is_opposed).copied().collect_vec();
         let mut reached = ChangeSet::from_iter(pending.iter().copied());
         while let Some(lost) = pending.pop() {
+            // An insert or a cell loses together with the earlier writes to its key or cell.
+            let effect = ledger.get_changes(lost.0)[lost.1].effect;
+            let is_update = matches!(effect, Effect::Set(it, _) if ![Column::Id, Column::Issue, Column::Watcher].contains(&it));
             let follows = |&id: &ChangeId| {
                 let [event, lost_event] = [id.0, lost.0].map(|id| &ledger.events[id]);
                 let is_earlier = ledger.has_seen(lost.0, id.0) && event.commit != lost_event.commit;
-                let is_amended = ledger.list_decisions(id, &known).next().is_some();
-                id.0 == lost.0 || meets(id, lost) && (!is_earlier || is_amended)
+                let is_overwritten =
+                    (is_update || effect == Effect::Insert) && is_same_target(ledger, id, lost);
+                id.0 == lost.0
+                    || meets(id, lost) && (!is_earlier || is_overwritten || has_hidden_conflict(id))
             };
             pending.extend(own.iter().copied().filter(follows).filter(|&id| reached.insert(id)));
         }

@@ -4,6 +4,8 @@
 //! before both sequences has been compared. Equal first items are skipped without being read.
 //! Otherwise the larger one is expanded until both are leaf entries.
 
+mod fetch;
+
 use std::cmp::Ordering;
 use std::sync::Arc;
 
@@ -152,6 +154,7 @@ impl Diff {
                 }
             };
             if level > 0 {
+                fetch::fetch_differences(nodes, [before, after], [order.is_le(), order.is_ge()])?;
                 if order.is_le() {
                     before.expand_item(nodes)?;
                 }

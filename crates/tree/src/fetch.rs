@@ -60,7 +60,7 @@ impl ReadAhead<'_> {
     }
 }
 
-fn create_child_query(parent: &Node, index: usize, target: PathTarget) -> PathQuery {
+pub(crate) fn create_child_query(parent: &Node, index: usize, target: PathTarget) -> PathQuery {
     let last_key = Some(Bytes::copy_from_slice(parent.get_key(index)));
     PathQuery { last_key, ..PathQuery::new(parent.get_link(index).hash, target) }
 }
@@ -225,7 +225,7 @@ impl LayeredTree {
 }
 
 impl NodeStore {
-    fn has_node(&self, link: &Link) -> bool {
+    pub(crate) fn has_node(&self, link: &Link) -> bool {
         link.node.is_some()
             || self.find_cached_node(&link.hash).is_some()
             || self.get_chunk_store().find_chunk(&link.hash).is_some()

@@ -23,6 +23,7 @@ mod node;
 mod node_store;
 mod parallel;
 mod paths;
+mod traversal_store;
 mod tree;
 mod validate;
 
@@ -39,4 +40,5 @@ pub use layered::{Change, DeltaScope, LayeredCursor, LayeredDiff, LayeredTree};
 pub use node::{ChunkKind, MAX_KEY_LENGTH, MAX_VALUE_LENGTH, classify_chunk, count_leaf_entries};
 pub use node_store::{NodeStore, VisitTrees, persist_trees};
 pub use paths::{PathCollector, PathQuery, PathTarget};
+pub use traversal_store::TraversalStore;
 pub use tree::{KeyRange, Tree};

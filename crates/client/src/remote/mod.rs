@@ -15,6 +15,7 @@ use anabranch_protocol::{
     SyncReply, SyncRequest,
 };
 use anabranch_table::SchemaVersion;
+use anabranch_tree::TraversalStore;
 
 pub(crate) use self::leader_hint::read_leader_hint;
 use self::leader_hint::write_leader_hint;
@@ -101,9 +102,8 @@ impl RemoteBranch {
     ) -> Result<Response<SyncReply>, RemoteError> {
         request.clone = request.clone.or_else(|| self.identity.clone());
         let (chunks, required_entry) =
-            (stores.get_nodes().get_chunk_store(), request.required_entry);
-        let response =
-            self.to_log().send_request(&stores.mirror_store, request, chunks.as_ref())?;
+            (TraversalStore::new(stores.get_nodes()), request.required_entry);
+        let response = self.to_log().send_request(&stores.mirror_store, request, &chunks)?;
         self.database_id = Some(response.reply.database_id);
         // A branch that has the caller's last entry is the one that the caller continues.
         if required_entry.is_some() {

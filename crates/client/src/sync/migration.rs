@@ -5,12 +5,15 @@ use std::cell::Cell;
 use itertools::Itertools;
 
 use super::exchange::Exchange;
+use super::pull::pull_entries;
 use super::scripts::settle_request;
 use super::{SyncReport, push_and_pull, run_command};
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneStorage, Update};
 use crate::upgrade::migrate_clone;
-use crate::{ConflictPolicy, Error, MigrateReport, MigrationSource, Result, VersionError};
+use crate::{
+    ConflictPolicy, Error, ErrorCode, MigrateReport, MigrationSource, Result, VersionError,
+};
 
 /// Implements [`crate::Repository::migrate_and_sync`]. It tries the sync first, so a clone at the
 /// remote's version makes one request.
@@ -21,8 +24,9 @@ pub(crate) fn migrate_and_sync(
     policy: ConflictPolicy,
 ) -> Result<(MigrateReport, SyncReport)> {
     let (mut migration, mut total) = (MigrateReport::default(), SyncReport::default());
+    let mut pulls_first = false;
     let result = loop {
-        let (result, progress) = attempt_sync(storage, connections, remote, policy);
+        let (result, progress) = attempt_sync(storage, connections, remote, (policy, pulls_first));
         let error = match result {
             Ok(report) => break Ok(report),
             Err(Error::AfterResolution { cause, .. }) => *cause,
@@ -37,7 +41,10 @@ pub(crate) fn migrate_and_sync(
         if progress.has_discarded_claim {
             break Err(Error::ClaimLost("the remote was upgraded before it received it".into()));
         }
+        let has_pulled = std::mem::take(&mut pulls_first);
         match result {
+            // A lazy clone that is far behind has to resolve its conflicts before the migration.
+            Err(Error::Refused { code: ErrorCode::Limit, .. }) if !has_pulled => pulls_first = true,
             Ok(report) if report.schema_version > local => migration.append_report(report),
             Ok(_) => break Err(error),
             Err(error) => break Err(error),
@@ -59,11 +66,12 @@ fn attempt_sync(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     remote: Option<&str>,
-    policy: ConflictPolicy,
+    (policy, pulls_first): (ConflictPolicy, bool),
 ) -> (Result<SyncReport>, SyncProgress) {
     let progress = Cell::default();
     let steps = |exchange: &mut Exchange| {
-        push_and_pull(exchange, policy).inspect_err(|_| {
+        let pulled = if pulls_first { pull_entries(exchange, None, policy, None) } else { Ok(()) };
+        pulled.and_then(|()| push_and_pull(exchange, policy)).inspect_err(|_| {
             let (report, has_discarded_claim) =
                 (exchange.report.clone(), exchange.has_discarded_claim);
             progress.set(SyncProgress { report, has_discarded_claim });

@@ -10,6 +10,7 @@ use anabranch_table::SchemaVersion;
 
 use super::adoption::{adopt_version, find_publication};
 use super::common_ancestor::ignore_unavailable;
+use super::lazy_backlog::require_short_backlog;
 use super::switch::switch_version;
 use super::{MAX_DROPPED_ROW_COUNT, MigrateReport, MigrationSource, list_unapplied_files};
 use crate::commit_factory::CommitFactory;
@@ -155,7 +156,9 @@ fn compute_migration(
 
     let result = migrator.migrate(is_published, report);
     // A migration that the rows make fail cannot be resumed, so it leaves no trace.
-    if let Err(Error::Migrate(error)) = &result
+    // Neither can one that a lazy clone refuses. After a failed fetch, this write is refused too.
+    if let Err(error @ (Error::Migrate(_) | Error::Refused { code: ErrorCode::Limit, .. })) =
+        &result
         && !matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io)
     {
         let mut update = Update::begin(storage)?;
@@ -178,7 +181,16 @@ impl Migrator<'_> {
         };
         let prepared = match &previous {
             Some(previous) => self.prepare_pulled_runs(&cache, previous)?,
-            None => Some(self.prepare_runs(&cache, self.start.get_head())?),
+            None => {
+                if self.start.state.mode.is_lazy {
+                    require_short_backlog(
+                        &self.start,
+                        self.plan,
+                        &self.start.get_or_compute_run(&cache)?,
+                    )?;
+                }
+                Some(self.prepare_runs(&cache, self.start.get_head())?)
+            }
         };
 
         let mut update = Update::begin(self.storage)?;
@@ -360,7 +372,9 @@ impl Migrator<'_> {
             Some(prepared) => prepared,
             None => {
                 let cache = RunCache::new(&workspace.stores.mirror_store, self.plan);
-                let CachedRun { run, pin } = workspace.get_or_compute_run(&cache)?;
+                let cached = workspace.get_or_compute_run(&cache)?;
+                require_short_backlog(workspace, self.plan, &cached)?;
+                let CachedRun { run, pin } = cached;
                 PreparedRuns { run, edited_run: None, pins: Vec::from_iter(pin) }
             }
         };

@@ -11,6 +11,7 @@ mod branch_local_tables;
 mod check;
 mod common_ancestor;
 mod dialect;
+mod lazy_backlog;
 mod local_tables;
 mod older_local_tables;
 mod reassigned_keys;

@@ -7,7 +7,7 @@ use anabranch_client::{
     CloneRequest, ErrorCode, MigrationSource, Options, PushOptions, Repository, Side,
     TransactionStatus,
 };
-use anabranch_protocol::RemoteError;
+use anabranch_protocol::{RemoteError, Role, TokenRestrictions};
 use anabranch_server::{Limits, back_up_database};
 
 use super::{MIGRATIONS, create_lazy_clone, format_rows, remove_cache, start_remote};
@@ -174,14 +174,28 @@ fn completed_clone_keeps_its_work_and_needs_no_remote() {
 }
 
 #[test]
-fn bulk_commit_is_delivered() {
+fn bulk_commit_on_an_expired_root_is_delivered_with_a_restricted_token() {
     let remote = start_remote(12_000);
     let (clone, writer) = (create_lazy_clone(&remote, "agent"), remote.create_clone("writer"));
-    clone.commit_sql("UPDATE issues SET view_count = view_count + 1 WHERE id > 1000");
+    let restrictions = TokenRestrictions { database: Some("tracker".into()), ..Default::default() };
+    let admin = remote.cluster.create_client("tracker");
+    let token = admin.create_restricted_token(Role::Write, "agent", None, restrictions).unwrap().0;
+    let credentials = Some(anabranch_client::Credentials::from_token(token));
+    let open_clone = || {
+        remote.open_clone(
+            "agent",
+            Options { credentials: credentials.clone(), ..remote.get_options() },
+        )
+    };
+    writer.commit_sql("UPDATE issues SET title = 'first' WHERE id % 10 = 0");
+    writer.sync();
+    open_clone().sync();
+    open_clone().commit_sql("UPDATE issues SET view_count = view_count + 1 WHERE id > 1000");
     writer.commit_sql("UPDATE issues SET view_count = view_count + 5 WHERE id IN (10, 9000)");
     writer.sync();
     remove_cache(&clone);
-    let clone = remote.open_clone("agent", remote.get_options());
+    remote.cluster.expire_roots();
+    let clone = open_clone();
     assert_converged(&remote, &[&clone, &writer]);
     assert_eq!(clone.query("SELECT sum(view_count) FROM issues"), "11010");
 }

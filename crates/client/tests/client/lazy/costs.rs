@@ -1,9 +1,9 @@
 //! The requests and the bytes of a lazy clone's operations.
 
-use anabranch_client::{ConflictPolicy, ErrorCode, Side};
+use anabranch_client::{ConflictPolicy, ErrorCode, MigrationSource, Side};
 
 use super::{create_lazy_clone, remove_cache, start_remote};
-use crate::support::{Remote, TestClone, assert_fails};
+use crate::support::{Remote, SWITCH, TestClone, assert_converged, assert_fails};
 
 /// The requests of an operation, and the bytes of their replies.
 #[derive(Clone, Copy, Debug)]
@@ -88,7 +88,7 @@ fn measure_operations(row_count: usize, backlog: usize) -> Vec<(&'static str, Co
     }
     add_backlog(&writer, backlog, row_count);
     writer.migrate_to(3);
-    writer.push(crate::support::SWITCH).unwrap();
+    writer.push(SWITCH).unwrap();
     measure("upgrade", &|clone| {
         assert_eq!(clone.migrate_from_remote().applied.len(), 2);
         assert_eq!(clone.sync().acknowledged_commits.len(), 10);
@@ -151,4 +151,49 @@ fn reads_fetch_many_nodes_in_each_request() {
         );
         assert_eq!(measure_cost(&remote, "agent", |it| drop(it.query(sql))).request_count, 0);
     }
+}
+
+#[test]
+fn diff_fetches_each_level_of_many_differences_in_one_request() {
+    let remote = start_remote(30_000);
+    let writer = remote.open_clone("founder", remote.get_options());
+    create_lazy_clone(&remote, "agent");
+    writer.commit_sql("UPDATE issues SET title = 'changed' WHERE id % 100 = 1");
+    writer.sync();
+    let cost = measure_cost(&remote, "agent", |clone| {
+        let differences = clone.read_diff(Some("HEAD"), Some("origin/main"), None).unwrap();
+        assert_eq!(differences.map(Result::unwrap).count(), 300);
+    });
+    assert!(cost.request_count <= 25 && cost.byte_count <= 800_000, "{cost:?}");
+}
+
+#[test]
+fn clone_with_a_long_backlog_resolves_its_conflict_before_it_migrates() {
+    let remote = start_remote(6000);
+    let writer = remote.open_clone("founder", remote.get_options());
+    let clones = ["manual", "unattended"].map(|name| create_lazy_clone(&remote, name));
+    for (clone, id) in clones.iter().zip([2, 4]) {
+        clone.commit_sql(&format!("UPDATE issues SET title = 'ours' WHERE id = {id}"));
+    }
+    writer.commit_sql("UPDATE issues SET title = 'theirs' WHERE id IN (2, 4)");
+    add_backlog(&writer, 400, 6000);
+    writer.migrate_to(3);
+    writer.push(SWITCH).unwrap();
+
+    let [manual, unattended] = &clones;
+    for source in [MigrationSource::Remote, MigrationSource::Files(&remote.migrations)] {
+        let error = manual.migrate(source, None).unwrap_err();
+        assert_eq!(error.get_code(), ErrorCode::Limit, "{error}");
+        assert!(error.get_hint().unwrap().contains("anabranch pull"));
+        assert_eq!(manual.get_status().unwrap().migrating_to, None);
+    }
+    assert_fails(manual.migrate_and_sync(None, ConflictPolicy::Stop), ErrorCode::Conflict);
+    manual.resolve(Side::Theirs, None, &[]).unwrap();
+    manual.migrate_to(3);
+    let (_, report) =
+        unattended.migrate_and_sync(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+    assert_eq!(report.resolved_conflict_count, 1);
+    assert!(clones.iter().all(|clone| read_total_cost(clone).request_count < 200));
+    assert_converged(&remote, &[manual, unattended, &writer]);
+    assert_eq!(writer.query("SELECT title FROM issues WHERE id IN (2, 4)"), "theirs, ours");
 }

@@ -70,6 +70,8 @@ These corrections followed from minimizing every history that differed. In each,
 | Two clones delete a group, and only one had its present sum (hostile 10754) | The deleting authors must *together* have had the values. The oracle had required it of each |
 | One clone deletes two joined inserts, and another deletes the one that it had and had updated (short windows 1646) | Both count as removals of one row |
 | A clone migrates on old rows and deletes a row that the published cleanup drops after an update (hostile 53233) | The delete merges, since the row is absent either way. The checker counts the dropped row as deleted |
+| Late commits change a dropped row's cell and change it back, and another changes its backfilled count (late moves 4657) | Each *cell* of a dropped row must have the writes or the value that it had at the publication |
+| Two equal children refer to a late insert and to the equal newer one that it joins (resolutions 201750, with 130 actions) | Those are the same parent |
 | A `MAX` write is reverted, a lower one follows, and the revert is reverted (resolutions 19793) | The later write stands. The checker had taken the two for concurrent |
 
 ## Testing the window
@@ -87,6 +89,13 @@ nearly always starts at the beginning of the log. `Mix::SHORT_WINDOWS` has two k
 | The prefix of the amending commit, that of the newest key writes, or the start of the version for migrated references | None, also in 9,000 more |
 
 The last three rest on their arguments alone. The new generator also found at once that the automatic renumbering discarded a user's delete.
+
+## A restored increment
+
+The checks against late commits ran on the newest writes of a row, because any earlier one had merged before. A restored increment breaks that argument: it returns beneath later
+increments, and still counts. One history of 130 actions added it to a row that a late commit had reinserted (resolutions 201195). Reading the code then showed a second way, which
+no seed had found. The shortcut that adds a restored difference to the current row never asked whether that row had moved. Both now conflict, and each has a scenario.
+`Mix::LATE_MOVES` was added to make such histories frequent.
 
 ## What failed
 

@@ -88,7 +88,7 @@ impl World {
         let is_reusing_source = |write: &Write| {
             commits.contains(write.commit)
                 && write.kind == Kind::Insert
-                && write.history.len() > 1
+                && (write.history.len() > 1 || write.seen_row.is_some())
                 && write.target.version < get_version_index(conflict.version)
                 && (sources.contains(&&write.target)
                     || conflict.causes.iter().any(|it| is_named(write.target, it.version, &it.row)))

@@ -129,6 +129,23 @@ impl Mix {
         }
     };
 
+    /// Few parents whose keys and UNIQUE values move, on both sides of early migrations, with many reverts.
+    #[rustfmt::skip]
+    pub const LATE_MOVES: Self = {
+        use {Action::*, StatementKind::*};
+        Self {
+            key_count: 3,
+            migrations: &[Migration::KeyUpdate, Migration::Rekey, Migration::Backfill, Migration::Cleanup],
+            branch_counts: &[1, 2, 2],
+            tables: &[("issue", 8), ("comment", 3), ("link", 1)],
+            statements: &[(Insert, 4), (Update, 5), (Increment, 5), (Delete, 2), (Reinsert, 1), (Rekey, 3), (Swap, 3)],
+            actions: &[
+                (Commit, 36), (Sync, 12), (Pull, 4), (Push, 10), (Revert, 20), (Merge, 5), (Publish, 14), (Upgrade, 4),
+            ],
+            ..Self::HOSTILE
+        }
+    };
+
     /// Only childless inserts into an `ON DUPLICATE KEEP` table.
     pub const DUPLICATES: Self = Self {
         key_count: 1_000_000,
@@ -257,9 +274,16 @@ impl Generator {
             self.world.sync_clone(clone, policy);
         }
         let others = 1..self.world.branches.len();
-        for (target, source) in others.clone().map(|it| (0, it)).chain(others.map(|it| (it, 0))) {
-            let (policy, source) = (self.choose_policy(), self.world.branches[source].clone());
-            self.world.merge_branch(target, &source, policy);
+        let round = others.clone().map(|it| (0, it)).chain(others.map(|it| (it, 0)));
+        // A branch that takes `main` can meet a migration's conflict, whose resolution `main` then lacks.
+        for _ in 0..2 {
+            for (target, source) in round.clone() {
+                let (policy, source) = (self.choose_policy(), self.world.branches[source].clone());
+                self.world.merge_branch(target, &source, policy);
+            }
+            if self.world.branches.iter().map(|it| it.state.commits).all_equal() {
+                break;
+            }
         }
         for clone in 0..self.world.clones.len() {
             self.world.sync_clone(clone, THEIRS);

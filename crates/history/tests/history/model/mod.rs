@@ -162,6 +162,11 @@ fn short_windows_match_the_oracle() {
 }
 
 #[test]
+fn late_moves_match_the_oracle() {
+    run_histories(Mix::LATE_MOVES, 0..300);
+}
+
+#[test]
 fn identical_inserts_match_the_oracle() {
     run_histories(Mix::DUPLICATES, 0..100);
 }

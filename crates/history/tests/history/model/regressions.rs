@@ -47,6 +47,8 @@ super::pin_histories! {
         HOSTILE 44913 [3, 17, 26, 38, 49];
     delete_merges_if_a_published_cleanup_has_dropped_its_updated_row:
         HOSTILE 53233 [3, 4, 5, 7, 13, 15, 41];
+    cleanup_drops_a_row_whose_late_updates_cancel_out:
+        LATE_MOVES 4657 [23, 26, 29, 46, 49];
     deletes_of_joined_inserts_together_had_an_update:
         SHORT_WINDOWS 1646 [1, 2, 8, 9, 10, 14, 15, 16, 18, 23];
 }

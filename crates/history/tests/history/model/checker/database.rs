@@ -153,7 +153,11 @@ impl Database {
         for (address, (row, values)) in dropped {
             deleted.extend(&row.tokens);
             let is_same = |it: &(&TokenRow, Values)| {
-                it.1 == values || it.0.list_effects() == row.list_effects()
+                values.iter().all(|(column, value)| {
+                    it.1[column] == *value
+                        || (it.0.inserts == row.inserts
+                            && it.0.writes.get(column) == row.writes.get(column))
+                })
             };
             assert!(
                 published.get(&address).is_some_and(is_same),

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use super::log::{CommitSet, Creation, Kind, Log, Row, Target, Write, Writes};
 use crate::model::migration::{Migration, Output};
-use crate::model::schema::{Address, ParentKey, Rows};
+use crate::model::schema::{Address, Name, ParentKey, Rows};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Conflict {
@@ -85,13 +85,16 @@ impl Oracle {
             source.map(|source| dropped.remove(&source));
         }
 
-        // A migration may drop a row only with the writes or the values for which it was published.
+        // A migration may drop a row only if each cell has the writes or the value for which it was published.
         let published = self.compute_state(self.published[previous], previous).unwrap();
         let has_late_writes = |(address, row): &(&Address, &Row)| {
             published.rows.get(address).is_none_or(|it| {
-                it.values != row.values
-                    && (it.creations != row.creations
-                        || it.list_cell_writes() != row.list_cell_writes())
+                let is_rewritten = |column: &Name| {
+                    it.creations != row.creations || it.writes.get(column) != row.writes.get(column)
+                };
+                row.values
+                    .keys()
+                    .any(|column| it.values[column] != row.values[column] && is_rewritten(column))
             })
         };
         let lost = dropped.into_iter().filter(has_late_writes);

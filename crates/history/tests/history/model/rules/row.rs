@@ -126,7 +126,9 @@ impl Log {
             let others = self.writes[second].seen_parents.get(column).into_iter().flatten();
             parents.iter().cartesian_product(others).all(|pair| match pair {
                 (Creation::Insert(left), Creation::Insert(right)) if left != right => {
-                    self.are_compatible(*left, *right)
+                    // The rule on base rows decides whether inserts of two versions are one row.
+                    self.writes[*left].target.version != self.writes[*right].target.version
+                        || self.are_compatible(*left, *right)
                 }
                 (left, right) => left == right,
             })

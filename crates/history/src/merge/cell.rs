@@ -87,6 +87,16 @@ impl DecodedWrite {
             && self.has_base_row()
     }
 
+    /// Returns what the author has recorded about the parent for the foreign key with `index`.
+    pub fn find_observed_parent(&self, index: usize) -> Option<&crate::ObservedParent> {
+        self.write
+            .metadata
+            .as_ref()?
+            .parents
+            .iter()
+            .find(|it| it.foreign_key_index as usize == index)
+    }
+
     /// Returns whether the author had a migrated row underneath the key.
     pub fn has_base_row(&self) -> bool {
         self.write.observed_base.is_some()

@@ -494,7 +494,7 @@ impl Merger<'_> {
         let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
         if effects.is_ok()
             && !self.request.skips_guard
-            && let conflicts = check.find_guard_conflicts(AffectedKeys {
+            && let conflicts = check.find_reference_conflicts(AffectedKeys {
                 rows,
                 migrated: migrated.as_ref(),
                 unchecked_rows,

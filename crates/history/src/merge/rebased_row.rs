@@ -143,10 +143,7 @@ pub(super) fn may_delete_older_row(rows: &RowMerger, row: &RowId) -> Result<bool
     let skipped = &SkippedCopies::None;
     for &version in rows.branch.versions.keys().filter(|&&version| version < rows.version) {
         if reader.may_have_delete(version, row, position, skipped)?
-            || !reader
-                .list_row_amendments(version, row.table, &row.key, position, skipped)?
-                .is_empty()
-            || !reader.list_bulk_amendments(version, row.table, position, skipped)?.is_empty()
+            || reader.may_have_amendment(version, row, position)?
         {
             return Ok(true);
         }

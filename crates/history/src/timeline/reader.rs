@@ -268,6 +268,16 @@ impl<'a> TimelineReader<'a> {
             || !self.list_bulk_writes(version, row.table, first_position, skipped)?.is_empty())
     }
 
+    /// Returns whether a commit amended a write to `row`, or a bulk write to its table.
+    pub fn may_have_amendment(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        first_position: u64,
+    ) -> Result<bool> {
+        Ok(!self.list_amended_commits(version, row.table, &row.key, first_position)?.is_empty())
+    }
+
     /// Returns the position of the first commit that may delete rows of `table`, at any version.
     pub fn find_first_delete(
         &self,

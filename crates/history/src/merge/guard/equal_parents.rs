@@ -71,8 +71,7 @@ impl KeyCheck<'_> {
         foreign_key: &ForeignKey,
         parent: &TableSchema,
     ) -> Option<Key> {
-        let mut observed = insert.write.metadata.iter().flat_map(|it| &it.parents);
-        let observed = observed.find(|it| it.foreign_key_index as usize == index);
+        let observed = insert.find_observed_parent(index);
         let find_value = |column| {
             let index = foreign_key.parent_columns.iter().position(|it| it == column)?;
             let index = self.table.get_column_index(foreign_key.columns[index])?;

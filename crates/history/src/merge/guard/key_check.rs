@@ -118,7 +118,7 @@ impl<'a> KeyCheck<'a> {
 
     /// Rule 2: the newest writes to the key are deletes, or equal inserts.
     fn check_newest_key_writes(&mut self) -> Result<()> {
-        let newest = self.list_newest_key_writes();
+        let newest = self.history.list_newest_key_writes();
         let Some((&first, others)) = newest.split_last() else { return Ok(()) };
         for &other in others {
             let pair = [first, other];
@@ -201,7 +201,7 @@ impl<'a> KeyCheck<'a> {
             let is_content = self.is_content_column(update.column);
             let mut unseen = Vec::new();
             if removals.is_empty() && (is_content || !self.resolving_writes.is_empty()) {
-                unseen = self.list_newest_key_writes();
+                unseen = self.history.list_newest_key_writes();
             }
             unseen.retain(|it| !it.is_effective_for(stamp) && !it.get_stamp().includes(stamp));
             let (writes, WriteTarget { version, row, .. }) = (self.rows.get_writes(), &self.key);
@@ -271,11 +271,6 @@ impl<'a> KeyCheck<'a> {
         Ok(())
     }
 
-    /// Returns the writes to the key that no other one in effect descends from, newest first.
-    pub(super) fn list_newest_key_writes(&self) -> Vec<TargetWrite<'a>> {
-        find_heads(self.key_writes.iter(), |it| it.get_stamp()).into_iter().copied().collect()
-    }
-
     pub(super) fn is_sum(&self, column: Option<ColumnId>) -> bool {
         let column = column.and_then(|id| self.table.get_column(id));
         column.is_some_and(|column| column.merge_rule == Some(MergeRule::Sum))
@@ -307,7 +302,7 @@ impl<'a> KeyCheck<'a> {
 
     fn create_key_conflict(&self) -> Option<Conflict> {
         let (&rule, causes) = self.causes.first_key_value()?;
-        let newest = self.list_newest_key_writes();
+        let newest = self.history.list_newest_key_writes();
         let inserted = newest.iter().filter_map(|it| it.write.get_inserted_row());
         let joined = self.base.filter(|_| newest.iter().any(|it| !it.write.has_base_row()));
         let pairs = inserted.chain(joined.map(|(row, _)| row)).tuple_windows();

@@ -6,10 +6,10 @@
 //! and the guard does not read it.
 
 mod affected_keys;
-mod concurrent_references;
 mod equal_parents;
 mod key_check;
 mod moved_inserts;
+mod older_keys;
 mod older_versions;
 mod path;
 mod possible_sources;
@@ -26,15 +26,5 @@ pub(super) use self::key_check::{DELETE_REASON, RowFindings};
 pub(crate) use self::moved_inserts::Instance;
 pub(super) use self::possible_sources::PossibleSources;
 pub(super) use self::source_changes::SourceChange;
-pub(crate) use self::target_history::KeyHistory;
-pub(crate) use self::target_history::TargetHistory;
+pub(crate) use self::target_history::{KeyHistory, TargetHistory};
 pub(super) use self::window::{ReadExtent, find_least_prefix};
-use super::write_check::WriteCheck;
-use crate::{Conflict, Result};
-
-impl WriteCheck<'_> {
-    /// Returns the conflicts of the rules that involve several rows.
-    pub fn find_guard_conflicts(&self, keys: AffectedKeys) -> Result<Vec<Conflict>> {
-        self.find_reference_conflicts(keys)
-    }
-}

@@ -12,6 +12,7 @@ use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableSchema, Value};
 
 use super::retired_sources::RetiredSources;
 use super::target_history::KeyHistory;
+use super::violation::Witness;
 use crate::history::get_table;
 use crate::merge::amended::{AmendedWrite, WriteStatus};
 use crate::merge::cell::DecodedWrite;
@@ -51,9 +52,8 @@ pub(super) struct PathWrite {
 impl PathWrite {
     /// Returns whether the write is in effect for an author with `view`.
     pub fn is_effective(&self, view: View) -> bool {
-        let is_retracted =
-            |it: &AmendedWrite| it.get_status_in_view(view) == WriteStatus::Retracted;
-        view(&self.stamp) && !self.amended.as_ref().is_some_and(is_retracted)
+        Witness { stamp: &self.stamp, amended: self.amended.as_ref() }.get_status(view)
+            != WriteStatus::Retracted
     }
 
     /// Returns whether the write is in effect either in `view` or in the merged rows, but not in both.

@@ -4,6 +4,9 @@
 //! passed to another row. A reference that a migration produced means the base row with its value, since
 //! the version before has passed the same check.
 
+mod authors;
+mod concurrent_updates;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
@@ -13,16 +16,14 @@ use anabranch_table::{
 use itertools::Itertools;
 
 use super::affected_keys::AffectedKeys;
-use super::concurrent_references::{can_merge_updates, has_conflicting_updates};
-use super::path::{Cells, PathReader, PathWrite, View};
+use super::path::{Cells, PathReader, PathWrite};
 use super::retired_sources::RetiredSources;
-use crate::merge::cell::{ColumnReference, DecodedWrite};
 use crate::merge::consequence::is_same_key;
 use crate::merge::row::RowMerger;
 use crate::merge::write_check::WriteCheck;
-use crate::stamp::{Stamp, find_heads};
+use crate::stamp::Stamp;
 use crate::timeline::SkippedCopies;
-use crate::{AmendmentKind, Branch, Conflict, ConflictKind, Result, WriteTarget};
+use crate::{AmendmentKind, Branch, Conflict, ConflictKind, Result};
 
 /// The number of parents whose results are kept for their further children.
 const MAX_CACHED_PARENT_COUNT: usize = 4096;
@@ -59,7 +60,7 @@ struct ReferenceCheck<'a> {
 
 impl WriteCheck<'_> {
     /// Returns the conflicts of the references and parents among `keys`.
-    pub(super) fn find_reference_conflicts(&self, keys: AffectedKeys) -> Result<Vec<Conflict>> {
+    pub fn find_reference_conflicts(&self, keys: AffectedKeys) -> Result<Vec<Conflict>> {
         let (reader, schema, mut conflicts) = (self.rows.reader, &self.head.schema, Vec::new());
         let foreign_keys = schema.tables.values().flat_map(|child| {
             child.foreign_keys.iter().enumerate().map(move |(index, key)| (child, index, key))
@@ -163,79 +164,25 @@ impl ParentCache {
 }
 
 impl ReferenceCheck<'_> {
-    fn check_concurrent_updates(&mut self) -> Result<()> {
-        let Self { check, keys, child, foreign_key, .. } = *self;
-        if !can_merge_updates(child, &foreign_key.columns) {
-            return Ok(());
-        }
-        let may_have_actions =
-            self.table_changes.is_some_and(|it| it.has_deletes || it.has_key_changes_or_amendments);
-        let mut check_child = |key: &Key| {
-            let row = check.head.get_row(check.rows.reader.nodes, child.id, key)?;
-            let Some(row) = row.filter(|_| self.conflicts.len() < self.max_conflict_count) else {
-                return Ok(());
-            };
-            let cells = self.create_cells(child.id, key, &foreign_key.columns);
-            let (mut updates, key_writes): (Vec<_>, Vec<_>) =
-                (self.paths.list_writes(&cells)?.into_iter())
-                    .filter(|it| it.is_effective(&|_| true))
-                    .partition(|it| it.target.column.is_some());
-            // Other updates belong to a former row of the key, or to the inputs of a converted key.
-            updates.retain(|update| {
-                update.target.column.is_some_and(|it| cells.columns.contains(&it))
-                    && !key_writes.iter().any(|it| it.stamp.descends_from(&update.stamp))
-            });
-            updates.sort_by_key(|write| write.stamp.position);
-            if !has_conflicting_updates(child, &row, &updates, may_have_actions)
-                || !self.has_incoming_change(self.read_incoming().list_writes(&cells)?)
-                || self.is_accepted(self.paths, &cells, &updates)?
-            {
-                return Ok(());
-            }
-            let columns = child.get_column_names(&cells.columns);
-            let reason = format!("has concurrent writes to its reference ({})", columns.join(", "));
-            let conflict = check.rows.create_conflict(
-                child,
-                ConflictKind::ReusedKey,
-                vec![cells.row],
-                columns,
-                &reason,
-            );
-            let causes = updates.into_iter().rev().map(|write| write.target).unique().collect();
-            self.conflicts.insert(key.clone(), Conflict { causes, ..conflict });
-            Ok(())
-        };
-        keys.visit_updated(child, &foreign_key.columns, &mut check_child)?;
-        keys.visit_logged(child, &foreign_key.columns, &mut check_child)?;
-        keys.visit_migrated(child.id, &mut check_child)
-    }
-
     fn check_written_children(&mut self) -> Result<()> {
-        let (keys, mut cache) = (self.keys, ParentCache::default());
+        let Self { keys, child, foreign_key, .. } = *self;
         if !self.may_table_have_changed()? {
             return Ok(());
         }
-        keys.visit_written(self.child, &self.foreign_key.columns, &mut |key| {
-            if let Some(reference) = self.find_reference(key)?
-                && cache.get_or_compute(&reference.parent, || {
-                    self.may_have_changed(&reference.parent)
-                })?
-            {
-                self.check_reference(&reference)?;
-            }
-            Ok(())
-        })?;
-        let mut cache = ParentCache::default();
-        keys.visit_logged(self.child, &self.foreign_key.columns, &mut |key| {
-            if let Some(reference) = self.find_reference(key)?
-                && cache.get_or_compute(&reference.parent, || {
-                    self.may_be_new_parent(&reference.parent)
-                })?
-            {
-                self.check_reference(&reference)?;
-            }
-            Ok(())
-        })
+        let mut caches = [ParentCache::default(), ParentCache::default()];
+        let mut check_child = |key: &Key, is_logged: bool| {
+            let Some(reference) = self.find_reference(key)? else { return Ok(()) };
+            let may_differ = caches[usize::from(is_logged)].get_or_compute(
+                &reference.parent,
+                || match is_logged {
+                    true => self.may_be_new_parent(&reference.parent),
+                    false => self.may_have_changed(&reference.parent),
+                },
+            )?;
+            if may_differ { self.check_reference(&reference) } else { Ok(()) }
+        };
+        keys.visit_written(child, &foreign_key.columns, &mut |key| check_child(key, false))?;
+        keys.visit_logged(child, &foreign_key.columns, &mut |key| check_child(key, true))
     }
 
     fn check_migrated_children(&mut self) -> Result<()> {
@@ -415,12 +362,7 @@ impl ReferenceCheck<'_> {
             (self.check.rows.reader, self.paths.first_position, &SkippedCopies::None);
         Ok(reader.may_have_delete(version, row, position, skipped)?
             || (self.table_changes.is_none_or(|it| it.has_key_changes_or_amendments)
-                && (!reader
-                    .list_row_amendments(version, row.table, &row.key, position, skipped)?
-                    .is_empty()
-                    || !reader
-                        .list_bulk_amendments(version, row.table, position, skipped)?
-                        .is_empty())))
+                && reader.may_have_amendment(version, row, position)?))
     }
 
     /// Returns whether the parent is the row that the migration gave the values of `reference`.
@@ -479,172 +421,6 @@ impl ReferenceCheck<'_> {
         self.conflicts.insert(child.row.key.clone(), Conflict { causes, ..conflict });
         Ok(())
     }
-
-    /// If an author of `reference` meant another parent, returns [`Conflict::causes`].
-    fn find_causes(&self, reference: &Reference) -> Result<Option<Vec<WriteTarget>>> {
-        let (Reference { child, parent, .. }, mut paths) = (reference, self.paths);
-        let version_position = paths.rows.branch.get_first_position(child.version);
-        let (mut authors, mut older_writes) =
-            (self.list_authors(paths, reference)?, paths.list_source_writes(child)?);
-        // An earlier reference was valid at the start of the window, so its author is rarely needed.
-        if authors.is_empty() && version_position < paths.first_position {
-            let view = |stamp: &Stamp| stamp.position < self.paths.first_position;
-            if (!older_writes.iter().any(|write| write.differs_in(&view))
-                && paths.is_unchanged(parent.clone(), &view)?)
-                || is_settled(paths, reference)?
-            {
-                return Ok(None);
-            }
-            paths.first_position = version_position;
-            (authors, older_writes) =
-                (self.list_authors(paths, reference)?, paths.list_source_writes(child)?);
-        }
-        for author in &authors {
-            let Some(mut changes) = self.list_parent_writes(reference, author)? else { continue };
-            if !self.is_accepted(paths, child, &changes)? && !is_settled(paths, reference)? {
-                changes.retain(|write| write.differs_in(&|stamp| author.stamp.includes(stamp)));
-                let key = WriteTarget::from_key(child.version, child.row.clone());
-                let columns = [None].into_iter().chain(child.columns.iter().copied().map(Some));
-                let written =
-                    columns.filter(|&it| author.has_target(it)).map(|it| key.with_column(it));
-                return Ok(Some(
-                    written.chain(changes.into_iter().map(|it| it.target)).unique().collect(),
-                ));
-            }
-        }
-
-        let is_superseded =
-            |write: &PathWrite| authors.iter().any(|it| it.stamp.includes(&write.stamp));
-        older_writes.retain(|write| write.is_effective(&|_| true) && !is_superseded(write));
-        if (!authors.is_empty() && older_writes.is_empty())
-            || self.read_base_values(paths.rows.branch, self.child, child)?.as_ref()
-                != Some(&reference.values)
-            || self.is_base_parent(reference)?
-        {
-            return Ok(None);
-        }
-        paths.first_position = paths.first_position.min(version_position);
-        let mut changes = paths.list_writes(parent)?;
-        if self.is_accepted(paths, child, &changes)? || is_settled(paths, reference)? {
-            return Ok(None);
-        }
-        changes.retain(|it| it.target.version == parent.version && it.is_effective(&|_| true));
-        older_writes.sort_by_key(|write| std::cmp::Reverse(write.stamp.position));
-        Ok(Some(
-            older_writes.into_iter().chain(changes).map(|write| write.target).unique().collect(),
-        ))
-    }
-
-    /// Returns the newest writes of this version that give the child the values of `reference`.
-    fn list_authors(&self, paths: PathReader, reference: &Reference) -> Result<Vec<DecodedWrite>> {
-        let Reference { child, values, .. } = reference;
-        let history =
-            paths.rows.get_writes().read_key(child.version, &child.row, paths.first_position)?;
-        let columns = [None].into_iter().chain(child.columns.iter().copied().map(Some));
-        let targets = columns.map(|column| history.select_target(self.child, column)).collect_vec();
-        let mut writes = targets.iter().flat_map(|it| it.list_effective(|_| true)).collect_vec();
-        writes.sort_by_key(|write| write.stamp.position);
-        writes.dedup_by_key(|write| write.stamp.position);
-        writes.retain(|write| !write.is_provisional());
-        let has_values = |write: &&DecodedWrite| {
-            self.child.get_column_indexes(&child.columns).zip(values).all(|(index, value)| {
-                let at = ColumnReference { column: &self.child.columns[index], index };
-                write.get_written_value(at).is_none_or(|written| written == value)
-            })
-        };
-        // An update also supersedes the reference of an equal insert that its author lacked.
-        let heads = find_heads(writes.into_iter(), |write| &write.stamp);
-        let is_updated =
-            heads.iter().any(|it| child.columns.iter().all(|&id| it.has_target(Some(id))));
-        let heads = heads.into_iter().filter(|it| !(is_updated && it.is_plain_insert()));
-        let heads = heads.filter(|write| !write.is_delete()).filter(has_values).cloned();
-        heads
-            .map(|write| {
-                paths.rows.get_writes().find_moved_insert(child.version, self.child, write)
-            })
-            .collect()
-    }
-
-    /// If `author` meant another parent, returns the writes to the two rows that it may lack or had with
-    /// another status.
-    fn list_parent_writes(
-        &self,
-        reference: &Reference,
-        author: &DecodedWrite,
-    ) -> Result<Option<Vec<PathWrite>>> {
-        let (parent, view) = (&reference.parent, |stamp: &Stamp| author.stamp.includes(stamp));
-        let paths =
-            PathReader { first_position: author.stamp.ancestors.get_prefix(), ..self.paths };
-        let metadata = author.write.metadata.as_ref().filter(|it| !it.lacks_parents);
-        let mut parents = metadata.into_iter().flat_map(|it| &it.parents);
-        let observed = parents.find(|it| it.foreign_key_index as usize == self.foreign_key_index);
-        let origins = observed.map_or(&[][..], |it| &it.origins);
-        let key = (observed.and_then(|it| it.key.clone()))
-            .or_else(|| self.table_changes.map(|_| parent.row.key.clone()))
-            .or_else(|| metadata.map(|_| Key::from_values(&reference.values)));
-        let seen = key.map(|key| self.create_cells(parent.row.table, &key, &parent.columns));
-        let is_same = match &seen {
-            Some(seen) => {
-                paths.is_same_row(parent.version, [&seen.row, &parent.row], origins, &view)?
-                    || paths.has_yielded_to_equal_insert(self.parent, [seen, parent], &view)?
-            }
-            None => paths.is_unchanged(parent.clone(), &view)?,
-        };
-        if is_same {
-            return Ok(None);
-        }
-        let mut changes = Vec::new();
-        if let Some(seen) = seen.filter(|seen| seen.row != parent.row) {
-            changes = paths.list_writes(&seen)?;
-        }
-        for origin in origins.iter().rev() {
-            let target =
-                Cells { version: origin.version, row: origin.target.clone(), columns: Vec::new() };
-            changes.extend(paths.list_writes(&paths.find_source_cells(&target, &origin.source)?)?);
-        }
-        changes.extend(paths.list_writes(parent)?);
-        changes.sort_by_key(|write| {
-            (write.target.column.is_some(), std::cmp::Reverse(write.target.version))
-        });
-        Ok(Some(changes))
-    }
-
-    /// Returns whether a log that is being merged had the writes to `child` and the `parent_writes` of its
-    /// parent as they are now. An earlier release may have accepted them.
-    fn is_accepted(
-        &self,
-        paths: PathReader,
-        child: &Cells,
-        parent_writes: &[PathWrite],
-    ) -> Result<bool> {
-        let logs = &self.check.rows.reader.merged_commits;
-        if logs.is_empty() || parent_writes.is_empty() {
-            return Ok(false);
-        }
-        let child_writes = paths.list_writes(child)?;
-        Ok(logs.iter().any(|log| {
-            !child_writes
-                .iter()
-                .chain(parent_writes)
-                .any(|it| it.differs_in(&|stamp| log.includes(stamp)))
-        }))
-    }
-}
-
-/// Returns whether a commit has given the child to its present parent without writing the reference.
-fn is_settled(paths: PathReader, Reference { child, parent, .. }: &Reference) -> Result<bool> {
-    for write in paths.list_writes(parent)?.iter().rev() {
-        let view: View = &|stamp| write.stamp.includes(stamp);
-        let paths = PathReader { first_position: write.stamp.ancestors.get_prefix(), ..paths };
-        if write.has_unlisted_children
-            && write.is_effective(&|_| true)
-            && paths.is_unchanged(child.clone(), view)?
-            && paths.is_unchanged(parent.clone(), view)?
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Returns the values of `columns` in `row`, unless one is NULL.

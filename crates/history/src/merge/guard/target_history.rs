@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, TableSchema};
 use itertools::Itertools;
 
+use super::violation::Witness;
 use crate::history::get_table;
 use crate::merge::amended::{AmendedWrite, WriteStatus, list_amended_writes};
 use crate::merge::cell::{ColumnReference, DecodedWrite};
@@ -47,9 +48,7 @@ impl<'a> TargetWrite<'a> {
     }
 
     fn is_effective_in(&self, has_seen: impl Fn(&Stamp) -> bool) -> bool {
-        let is_retracted =
-            |it: &AmendedWrite| it.get_status_in_view(&has_seen) == WriteStatus::Retracted;
-        has_seen(self.get_stamp()) && !self.amended.is_some_and(is_retracted)
+        Witness::from(*self).get_status(has_seen) != WriteStatus::Retracted
     }
 }
 
@@ -166,6 +165,12 @@ impl KeyHistory {
     /// Returns the inserts, deletes, reinserts and key changes, in effect or not.
     pub fn list_key_writes(&self) -> impl Iterator<Item = TargetWrite<'_>> {
         self.writes.iter().filter(|it| it.is_structural()).map(|it| self.get_write(it, None))
+    }
+
+    /// Returns those of [`Self::list_key_writes`] in effect that no other one descends from, newest first.
+    pub fn list_newest_key_writes(&self) -> Vec<TargetWrite<'_>> {
+        let writes = self.list_key_writes().filter(TargetWrite::is_effective).collect_vec();
+        find_heads(writes.iter(), |it| it.get_stamp()).into_iter().copied().collect()
     }
 
     /// Returns each cell of each update, in effect or not.

@@ -48,7 +48,7 @@ impl<'a> Witness<'a> {
     }
 
     /// Returns the status in the view `has_seen`. An unseen write counts as retracted.
-    fn get_status(&self, has_seen: impl Fn(&Stamp) -> bool) -> WriteStatus {
+    pub fn get_status(&self, has_seen: impl Fn(&Stamp) -> bool) -> WriteStatus {
         match self.amended {
             _ if !has_seen(self.stamp) => WriteStatus::Retracted,
             Some(amended) => amended.get_status_in_view(has_seen),

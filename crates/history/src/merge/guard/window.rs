@@ -3,10 +3,10 @@
 use anabranch_table::{Row, TableSchema};
 
 use super::key_check::{KeyCheck, RowFindings};
-use super::target_history::{KeyHistory, TargetWrite};
+use super::target_history::KeyHistory;
 use crate::merge::amended::AmendedWrite;
 use crate::merge::row::RowMerger;
-use crate::stamp::{Stamp, find_heads};
+use crate::stamp::Stamp;
 use crate::{Result, WriteTarget};
 
 /// Which writes of a key the merge has read.
@@ -64,9 +64,7 @@ impl RowMerger<'_> {
         if !history.has_new_amendments(end_position) {
             return Ok(None);
         }
-        let key_writes =
-            Vec::from_iter(history.list_key_writes().filter(TargetWrite::is_effective));
-        let newest = find_heads(key_writes.iter(), |it| it.get_stamp());
+        let newest = history.list_newest_key_writes();
         let amending = history.amended.iter().flat_map(AmendedWrite::list_commits);
         let changed = history.amended.iter().filter(|it| it.has_changed_since(end_position));
         // A change of status can expose what the remaining writes to the key did not have.

@@ -2,7 +2,7 @@
 
 ## Who found it
 
-[The oracle](merge-oracle.md), in 19 of 64,000 histories, and in one of 14,000 more. Its report printed one history for each kind of failure, so several causes looked like one.
+[The oracle](merge-oracle.md), in 19 of 64,000 histories, and in three more of later searches. Its report printed one history for each kind of failure, so several causes looked like one.
 Minimizing every failing history separated them within minutes.
 
 ## How it showed
@@ -17,11 +17,12 @@ A merge succeeded, and a child had another parent than its author meant, or a la
 | Hostile 19619, resolutions 1498 and 14820 | A merged log counted as having accepted the reference if it had the writes that *differed* for the author. It had also had a second swap, which the choice then retracted | The log must have had every write to the parent with its present status |
 | Hostile 7928, 25972, 15214, 6740, 18171 and 34056, tracker 2915 | After a late bulk write, only rows with another base value were checked. A parent that an equal row replaces has none, and neither has a shifted ordinal | Such a merge checks every reference that the version's log has written. A parent also counts as changed if its lineage has |
 | Hostile 14981 | For a bulk child, the parent counted as unchanged across a late key change. The author had updated that row under its former key at the newer version | A late key change of a table that keeps its keys ends that test |
-| Hostile 19364, 13945 and 31430 | A row consisted of a late insert and an equal newer one. Discarding the late insert went unnoticed, although within one version it conflicts | `has_lost_joined_insert` |
+| Hostile 19364, 13945, 31430 and 201951 | A row consisted of a late insert or reinsert and an equal newer one. Discarding the late insert went unnoticed, although within one version it conflicts | `has_lost_joined_insert` |
 | Hostile 37256 | A late commit reopened an issue, so that a cleanup kept a link. The link had no incoming write, and passed to another parent through a newer swap | A reference is also checked if its base value is new |
 | Hostile 35656, 26519 and 35449 | A late commit gave a note another parent, which took the former parent's content key or which a cleanup dropped. The computed cell was unchanged, so a newer update overwrote it | An unseen older update of a reference conflicts with a newer update, whatever the migration computes |
+| Hostile 202405 | Two equal inserts referred to different ranked copies, and an update of one superseded both references | Such inserts conflict if an author may lack a late commit |
 
-The oracle had shared the last error. Its rule for converted references had been copied from the engine, and only the checker, which follows tokens, objected.
+The oracle had shared the error of hostile 35656. Its rule for converted references had been copied from the engine, and only the checker, which follows tokens, objected.
 
 ## False conflicts with the same causes
 

@@ -3,7 +3,7 @@
 //! Rule 5 checks only the newest write of a reference, so it misses an insert whose cell an update of
 //! the other insert has superseded.
 
-use anabranch_table::{ForeignKey, Key, RowId, TableSchema};
+use anabranch_table::{ForeignKey, Key, RowId, SchemaVersion, TableSchema};
 
 use super::key_check::KeyCheck;
 use super::path::{Cells, PathReader, View};
@@ -47,6 +47,19 @@ impl KeyCheck<'_> {
             let Some(key) = self.find_parent_key(insert, index, foreign_key, parent) else {
                 continue;
             };
+            // No path shows whether a late commit has given a copy without lineage to another row.
+            for version in
+                (2..=version.0).map(SchemaVersion).filter(|_| paths.may_lack_older_writes())
+            {
+                if rows
+                    .history
+                    .get_plan(rows.branch, version)?
+                    .get_data_flow()
+                    .has_sourceless_insert(parent.id)
+                {
+                    return Ok(false);
+                }
+            }
             let (row, columns) =
                 (RowId { table: parent.id, key }, foreign_key.parent_columns.clone());
             let writes = paths.list_writes(&Cells { version, row, columns })?;

@@ -41,6 +41,8 @@ pub(super) struct PathWrite {
     pub amended: Option<AmendedWrite>,
     /// Whether the commit may have given children another parent without writing their references.
     pub has_unlisted_children: bool,
+    /// Whether the write creates a row, also in place of another one.
+    pub is_insert: bool,
     /// Whether the write creates a row under a free key.
     pub is_plain_insert: bool,
     /// The new value of a cell.
@@ -251,7 +253,7 @@ impl<'a> PathReader<'a> {
                         .any(|it| it.stamp.descends_from(&write.stamp) && it.is_effective(view))
             };
             let mut late =
-                writes.iter().filter(|it| it.is_plain_insert && !insert.stamp.includes(&it.stamp));
+                writes.iter().filter(|it| it.is_insert && !insert.stamp.includes(&it.stamp));
             if late.any(|it| is_newest(it, view) && !is_newest(it, &|_| true)) {
                 return Ok(true);
             }
@@ -415,6 +417,7 @@ impl<'a> PathReader<'a> {
                     amended: target.find_amended(write).map(|it| it.select_amendments(|_| true)),
                     has_unlisted_children: write.write.metadata.is_none()
                         || write.write.kind.is_resolution(),
+                    is_insert: write.get_inserted_row().is_some() && !write.is_key_change(),
                     is_plain_insert: write.is_plain_insert(),
                     value: column
                         .and_then(|it| write.find_cell_change(it))

@@ -80,6 +80,15 @@ impl World {
             get_version_index(version) == key.version
                 && self.translators[key.version].convert_address(key.address) == *row
         };
+        let is_update_of_copy_reference = |write: &Write| {
+            write.target.column == Some("ranking_id")
+                && is_named(write.target, conflict.version, &conflict.rows[0])
+        };
+        if conflict.kind == ConflictKind::Existence
+            && log.writes.iter().any(is_update_of_copy_reference)
+        {
+            return Some("equal inserts whose parent is a copy without lineage");
+        }
         let deletes = log.writes.iter().filter(|it| {
             it.kind == Kind::Delete && is_named(it.target, conflict.version, &conflict.rows[0])
         });

@@ -49,6 +49,12 @@ super::pin_histories! {
         HOSTILE 53233 [3, 4, 5, 7, 13, 15, 41];
     cleanup_drops_a_row_whose_late_updates_cancel_out:
         LATE_MOVES 4657 [23, 26, 29, 46, 49];
+    child_conflicts_with_the_discarding_of_a_joined_reinsert:
+        HOSTILE 201951 [0, 15, 18, 31, 37, 47, 49, 59, 69, 74, 77, 104];
+    equal_inserts_that_refer_to_different_ranked_copies_conflict:
+        HOSTILE 202405 [
+            0, 14, 15, 16, 17, 18, 19, 20, 21, 22, 37, 38, 40, 41, 42, 44, 45, 47, 49, 55, 56, 64, 70, 87, 116,
+        ];
     deletes_of_joined_inserts_together_had_an_update:
         SHORT_WINDOWS 1646 [1, 2, 8, 9, 10, 14, 15, 16, 18, 23];
 }

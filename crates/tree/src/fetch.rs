@@ -182,6 +182,19 @@ impl Tree {
         self.fetch_path(nodes, target.unwrap_or(read_ahead.get_first_target()), extension)
     }
 
+    /// Requests the absent paths to `keys` once, for a read that may stop before the last of them.
+    pub fn prefetch_keys<K: AsRef<[u8]>>(
+        &self,
+        nodes: &NodeStore,
+        keys: impl IntoIterator<Item = K>,
+    ) -> Result<()> {
+        let Some(fetcher) = nodes.get_fetcher() else { return Ok(()) };
+        let targets =
+            keys.into_iter().map(|key| PathTarget::Key(Bytes::copy_from_slice(key.as_ref())));
+        let absent = targets.filter_map(|target| self.find_absent_path(nodes, target).transpose());
+        Ok(fetcher.fetch_paths(&absent.take(MAX_PATH_COUNT).collect::<Result<Vec<_>>>()?)?)
+    }
+
     /// Fetches the absent nodes of the paths to `keys`, in one request for up to 1,024 paths.
     pub fn fetch_keys<K: AsRef<[u8]>>(
         &self,

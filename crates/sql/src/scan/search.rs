@@ -263,7 +263,7 @@ impl<'a> Search<'a> {
                 if !ranges.is_empty() && tree.needs_fetch(&self.nodes, &range.start)? {
                     let next = std::iter::once(&range).chain(ranges.iter().rev());
                     let keys = next.take(MAX_FETCHED_KEY_COUNT).map(|range| &range.start);
-                    tree.get_canonical_layer().fetch_keys(&self.nodes, keys)?;
+                    tree.get_canonical_layer().prefetch_keys(&self.nodes, keys)?;
                 }
                 let (start, end) = range.get_bounds();
                 cursor.seek(start, end, route.direction);
@@ -294,7 +294,7 @@ impl<'a> Search<'a> {
         for entry in entries.into_entries().take(row_count) {
             keys.push(index.get_primary_key(&entry?.0)?.to_vec());
         }
-        Ok(self.rows.get_canonical_layer().fetch_keys(&self.nodes, keys)?)
+        Ok(self.rows.get_canonical_layer().prefetch_keys(&self.nodes, keys)?)
     }
 
     /// Hands the current range after `last_key` to worker threads, if enough of it remains.

@@ -2,6 +2,7 @@
 
 import json
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,6 +13,7 @@ RECOVERABLE_CODES = ["schema_version", "unavailable", "in_doubt", "usage"]
 
 settings = json.loads(sys.argv[1])
 statements = settings["statements"]
+output_lock = threading.Lock()
 
 
 def get_time() -> int:
@@ -19,7 +21,8 @@ def get_time() -> int:
 
 
 def report_event(event: object) -> None:
-    sys.stdout.write(json.dumps(event) + "\n")
+    with output_lock:
+        sys.stdout.write(json.dumps(event) + "\n")
 
 
 def recover(database: anabranch.Connection, name: str, error: anabranch.Error) -> list[tuple[int, ...]]:

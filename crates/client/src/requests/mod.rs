@@ -14,7 +14,7 @@ use anabranch_table::{ChainHash, SchemaVersion};
 
 pub(crate) use self::queue::ScriptQueue;
 pub use self::record::SettledScript;
-pub(crate) use self::record::{RecordedRequest, lock_requests, lock_settlement};
+pub(crate) use self::record::{RecordedRequest, lock_requests, lock_settlements};
 use crate::SyncReport;
 
 /// The schema and the branch that a script is written for.

@@ -8,25 +8,23 @@ use anabranch_store::Lock;
 use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
-use crate::storage::{CloneStorage, Workspace};
+use crate::storage::{CloneStorage, Update};
 use crate::{Error, Result};
 
-/// The lock of the clone's own store that is held while a request is made or settled.
+/// Locks of the clone's own store. The first two give requests and settlements their turns.
 const REQUEST_LOCK: &str = "request";
-
-/// The lock that a sync takes first, so that it waits for another sync but not for a running request.
 const SETTLEMENT_LOCK: &str = "settlement";
+/// Held by the process that has recorded the request. It is taken and tested under the clone's lock.
+const RUNNING_LOCK: &str = "running-request";
 
 /// Waits for the right to make a request.
 pub(crate) fn lock_requests(storage: &CloneStorage) -> Result<Lock> {
     wait_for_lock(storage, REQUEST_LOCK)
 }
 
-/// Waits for the right to settle the recorded request. Returns `None` if that is still running.
-pub(crate) fn lock_settlement(storage: &CloneStorage) -> Result<Option<[Lock; 2]>> {
-    let settlement_lock = wait_for_lock(storage, SETTLEMENT_LOCK)?;
-    let request_lock = storage.get_stores().get_own_store().try_lock(REQUEST_LOCK)?;
-    Ok(request_lock.map(|request_lock| [request_lock, settlement_lock]))
+/// Waits for the right to settle a request.
+pub(crate) fn lock_settlements(storage: &CloneStorage) -> Result<Lock> {
+    wait_for_lock(storage, SETTLEMENT_LOCK)
 }
 
 fn wait_for_lock(storage: &CloneStorage, name: &str) -> Result<Lock> {
@@ -55,9 +53,16 @@ impl VisitTrees for RecordedRequest {
     fn visit_trees(&self, _visit: &mut dyn FnMut(&LayeredTree)) {}
 }
 
-impl Workspace {
-    pub(crate) fn read_request(&self) -> Result<Option<RecordedRequest>> {
-        let object = self.state.request_in_doubt;
+impl Update {
+    /// Marks the request that is about to be recorded as running, until the result is dropped.
+    pub(crate) fn mark_request_running(&self) -> Result<Lock> {
+        wait_for_lock(&self.storage, RUNNING_LOCK)
+    }
+
+    /// Returns the recorded request, unless it is still running.
+    pub(crate) fn read_request_in_doubt(&self) -> Result<Option<RecordedRequest>> {
+        let is_running = self.stores.get_own_store().try_lock(RUNNING_LOCK)?.is_none();
+        let object = self.state.request_in_doubt.filter(|_| !is_running);
         Ok(object.map(|hash| self.stores.get_nodes().get_object(&hash)).transpose()?)
     }
 

@@ -16,7 +16,7 @@ use crate::connections::ConnectionCache;
 use crate::remote::{create_identity, require_same_version};
 use crate::requests::{
     FinishedScript, RecordedRequest, ScriptList, ScriptTarget, SettledScript, lock_requests,
-    lock_settlement,
+    lock_settlements,
 };
 use crate::sql::require_branch;
 use crate::storage::{CloneStorage, Update, Upstream};
@@ -54,6 +54,7 @@ pub(crate) fn run_scripts(
     };
     let update = Update::begin(storage)?;
     run.check_clone(&update)?;
+    let _running = update.mark_request_running()?;
     let report = Exchange::run_operation(update, connections, None, LockPolicy::Release, |it| {
         run.make_request(it)
     });
@@ -264,10 +265,10 @@ pub(super) fn settle_request(
     }
     let storage = update.storage.clone();
     drop(update);
-    let locks = lock_settlement(&storage)?;
+    let lock = lock_settlements(&storage)?;
     let update = Update::begin(&storage)?;
-    let Some(record) = update.read_request()?.filter(|_| locks.is_some()) else {
-        drop(locks);
+    let Some(record) = update.read_request_in_doubt()? else {
+        drop(lock);
         return sync(update);
     };
     let upstream = Upstream::new(&record.remote_name, &record.branch_name);

@@ -1,6 +1,7 @@
 //! Scripts that the leader runs on its newest rows.
 
 use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anabranch_client::{
@@ -344,4 +345,23 @@ fn lazy_clone_takes_an_issue_in_one_request() {
         assert_eq!(client.get_request_count(), request_count + 1);
     }
     assert_eq!(clone.query("SELECT assignee FROM issues LIMIT 5"), "bob, ada, bob, ada, NULL");
+}
+
+#[test]
+fn sync_settles_a_request_while_other_threads_are_refused_because_of_it() {
+    let mut remote = Remote::start_tracker();
+    for clone in create_request_in_doubt::<8>(&mut remote) {
+        let is_settled = AtomicBool::new(false);
+        let outcome = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_settled.load(Ordering::Relaxed)
+                    && run_on_remote(&clone, "SELECT 1").is_err()
+                {}
+            });
+            let outcome = clone.try_sync().map(|it| it.settled_scripts.len());
+            is_settled.store(true, Ordering::Relaxed);
+            outcome
+        });
+        assert_eq!(outcome.unwrap(), 1);
+    }
 }

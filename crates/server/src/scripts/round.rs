@@ -20,7 +20,9 @@ use crate::state::{Command, RequestProgress, RequestRecord};
 use crate::task::catch_panic;
 
 /// How long a round starts further scripts.
-const ROUND_DURATION: Duration = Duration::from_millis(5);
+const ROUND_DURATION: Duration = Duration::from_millis(8);
+/// How long a round collects commits. It merges them while the worker runs the next scripts.
+const MERGE_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(crate) struct ScriptRunner {
     workers: WorkerPool,
@@ -102,11 +104,17 @@ impl ScriptRunner {
         let branch = &round.state.get_log(path)?.branch;
         let tasks = Vec::from_iter(jobs.iter().flat_map(|job| job.list_tasks(branch)));
         let token_ids = Vec::from_iter(tasks.iter().map(|it| it.token_id));
-        let BatchResults { results, mut overrun } =
-            self.workers.run_tasks(branch, tasks, last_start_time)?;
-        let result_count = results.len();
-        let outcomes = merge_results(merger, round, path, results, &token_ids)?;
-        overrun.take_if(|_| outcomes.len() < result_count);
+        let (batch, mut outcomes) =
+            (self.workers.start_batch(branch, tasks, last_start_time)?, Vec::new());
+        let overrun = loop {
+            let BatchResults { results, is_last, overrun } = batch.take_results(MERGE_INTERVAL);
+            if !merge_results(merger, round, path, results, &token_ids, &mut outcomes)? {
+                break None;
+            }
+            if is_last {
+                break overrun;
+            }
+        };
         let (mut outcomes, mut records) = (outcomes.into_iter().peekable(), Vec::new());
         for OpenJob { job, outcomes: known } in jobs {
             if outcomes.peek().is_none() {
@@ -164,17 +172,19 @@ fn find_version_failure(request: &ScriptRequest, branch: &Branch) -> Option<Scri
     })
 }
 
-/// Merges the commits of `results`, and returns the outcomes that hold. A commit that is refused
-/// ends them, because the later scripts have read its rows.
+/// Merges the commits of `results`, and adds the `outcomes` that hold. Returns whether all do. A commit
+/// that is refused ends them, because the later scripts have read its rows.
 fn merge_results(
     merger: &PushMerger,
     round: &mut Round,
     path: &BranchPath,
     results: Vec<TaskResult>,
     token_ids: &[u64],
-) -> Result<Vec<ScriptOutcome>> {
-    let (mut outcomes, mut pushes, mut positions) = (Vec::new(), Vec::new(), Vec::new());
-    for (result, &token_id) in results.into_iter().zip(token_ids) {
+    outcomes: &mut Vec<ScriptOutcome>,
+) -> Result<bool> {
+    let (expected_count, mut pushes, mut positions) =
+        (outcomes.len() + results.len(), Vec::new(), Vec::new());
+    for (result, &token_id) in results.into_iter().zip(&token_ids[outcomes.len()..]) {
         let (outcome, commit) = match result {
             // The script runs again as the first of a round.
             Err(_) if !outcomes.is_empty() => break,
@@ -190,10 +200,8 @@ fn merge_results(
         }
         outcomes.push(outcome);
     }
-    if pushes.is_empty() {
-        return Ok(outcomes);
-    }
-    let statuses = merger.merge_series(round, path, &pushes)?;
+    let statuses =
+        if pushes.is_empty() { Vec::new() } else { merger.merge_series(round, path, &pushes)? };
     for (status, position) in statuses.into_iter().zip(positions) {
         let failure = match status {
             Ok(PushStatus::Accepted(_)) => continue,
@@ -204,7 +212,7 @@ fn merge_results(
             // The merge has divided the series, and tried this commit before its parent.
             Err(ServerError::History(HistoryError::UnknownParent { .. })) if position > 0 => {
                 outcomes.truncate(position);
-                break;
+                return Ok(false);
             }
             Ok(status) => ScriptFailure::new(ErrorCode::Internal, format!("{status:?}")),
             Err(ServerError::History(HistoryError::ExpensiveCheck)) => ScriptFailure::new(
@@ -216,7 +224,7 @@ fn merge_results(
         };
         outcomes.truncate(position);
         outcomes.push(Err(failure));
-        break;
+        return Ok(false);
     }
-    Ok(outcomes)
+    Ok(outcomes.len() == expected_count)
 }

@@ -40,12 +40,39 @@ pub(super) struct Task {
 /// The outcome of a task with its commit, or an error of this node.
 pub(super) type TaskResult = Result<(ScriptOutcome, Option<Commit>)>;
 
-/// The results of the first tasks of a batch.
-#[derive(Default)]
+/// The results of the next tasks of a batch.
 pub(super) struct BatchResults {
     pub results: Vec<TaskResult>,
-    /// Present if the task after them is still running.
+    /// Whether the batch has no further results.
+    pub is_last: bool,
+    /// Present if the task after the last result is still running.
     pub overrun: Option<oneshot::Receiver<Overrun>>,
+}
+
+/// A batch that a worker runs. Dropping it ends the batch after its current task.
+pub(super) struct RunningBatch(Arc<Batch>);
+
+impl RunningBatch {
+    /// Returns the new results, once the batch has ended or `interval` has passed.
+    pub fn take_results(&self, interval: Duration) -> BatchResults {
+        let (end_time, mut progress) = (Instant::now() + interval, self.0.progress.lock());
+        while let Some(time) = progress.deadline.map(|deadline| deadline.min(end_time))
+            && Instant::now() < time
+        {
+            self.0.finished.wait_until(&mut progress, time);
+        }
+        let is_overrun = progress.deadline.is_some_and(|deadline| deadline <= Instant::now());
+        let (sender, overrun) = is_overrun.then(oneshot::channel).unzip();
+        progress.overrun = sender;
+        let is_last = is_overrun || progress.deadline.is_none();
+        BatchResults { results: std::mem::take(&mut progress.results), is_last, overrun }
+    }
+}
+
+impl Drop for RunningBatch {
+    fn drop(&mut self) {
+        self.0.progress.lock().overrun.get_or_insert_with(|| oneshot::channel().0);
+    }
 }
 
 struct Batch {
@@ -78,29 +105,22 @@ impl WorkerPool {
         Self { history: history.with_nodes(&nodes), idle: Arc::default(), senders: Vec::new() }
     }
 
-    /// Runs the first of `tasks`, and those that can start before `last_start_time`, on the head of
+    /// Starts the first of `tasks`, and those that can start before `last_start_time`, on the head of
     /// `branch`. It fails if every worker is busy.
-    pub fn run_tasks(
+    pub fn start_batch(
         &mut self,
         branch: &Branch,
         tasks: Vec<Task>,
         last_start_time: Instant,
-    ) -> Result<BatchResults> {
-        let Some(first) = tasks.first() else { return Ok(BatchResults::default()) };
-        let index = self.take_worker()?;
-        let deadline = Some(Instant::now() + first.timeout);
+    ) -> Result<RunningBatch> {
+        let deadline = Some(Instant::now() + tasks.first().expect("a job has a task").timeout);
         let progress = Mutex::new(Progress { results: Vec::new(), deadline, overrun: None });
         let (branch, finished) = (branch.clone(), Condvar::new());
         let batch = Arc::new(Batch { branch, tasks, last_start_time, progress, finished });
+        let index = self.take_worker()?;
         let sent = self.senders[index].send(Arc::clone(&batch));
         sent.map_err(|_| ServerError::create_unavailable("a thread for scripts has ended"))?;
-        let mut progress = batch.progress.lock();
-        while let Some(deadline) = progress.deadline.filter(|deadline| Instant::now() < *deadline) {
-            batch.finished.wait_until(&mut progress, deadline);
-        }
-        let (sender, receiver) = progress.deadline.map(|_| oneshot::channel()).unzip();
-        progress.overrun = sender;
-        Ok(BatchResults { results: std::mem::take(&mut progress.results), overrun: receiver })
+        Ok(RunningBatch(batch))
     }
 
     fn take_worker(&mut self) -> Result<usize> {
@@ -229,10 +249,12 @@ mod tests {
             "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT max(i) FROM n";
         let quick = || create_task("SELECT 1", LONG_TIMEOUT);
         let mut run_tasks = |tasks| {
-            pool.run_tasks(&Branch::default(), tasks, Instant::now() + LONG_TIMEOUT).unwrap()
+            pool.start_batch(&Branch::default(), tasks, Instant::now() + LONG_TIMEOUT)
+                .unwrap()
+                .take_results(LONG_TIMEOUT)
         };
         // A round that is descheduled for the whole script finds it finished, which is correct too.
-        let BatchResults { results, overrun } = (0..100)
+        let BatchResults { results, overrun, .. } = (0..100)
             .map(|_| run_tasks(vec![quick(), create_task(endless, Duration::ZERO), quick()]))
             .find(|batch| batch.overrun.is_some())
             .unwrap();

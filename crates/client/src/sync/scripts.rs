@@ -189,6 +189,7 @@ impl RequestRun<'_> {
         let request = ScriptRequest {
             id,
             last_entry: required_entry.unwrap_or_default(),
+            branch_id: update.state.branch.upstream.as_ref().and_then(|it| it.branch_id),
             is_repeated: false,
             version,
             chain_hash,

@@ -9,9 +9,11 @@ use anabranch_client::{
     Result, ResultSet, SettledScript, SqlError, UpgradeMode,
 };
 use anabranch_protocol::{Role, TokenRestrictions};
+use anabranch_server::back_up_database;
 use anabranch_server::testing::TestCluster;
 use itertools::Itertools;
 
+use crate::backups::{RECOVER, restore_backup};
 use crate::support::{
     INCREMENT, Remote, TRACKER_MIGRATIONS, TRACKER_ROWS, TestClone, assert_converged, assert_fails,
     copy_directory, format_rows, run_with_both_stores,
@@ -356,7 +358,9 @@ fn sync_settles_a_request_while_other_threads_are_refused_because_of_it() {
             scope.spawn(|| {
                 while !is_settled.load(Ordering::Relaxed)
                     && run_on_remote(&clone, "SELECT 1").is_err()
-                {}
+                {
+                    std::hint::spin_loop()
+                }
             });
             let outcome = clone.try_sync().map(|it| it.settled_scripts.len());
             is_settled.store(true, Ordering::Relaxed);
@@ -364,4 +368,51 @@ fn sync_settles_a_request_while_other_threads_are_refused_because_of_it() {
         });
         assert_eq!(outcome.unwrap(), 1);
     }
+}
+
+#[test]
+fn request_is_not_run_again_after_a_restore_that_lost_its_record() {
+    for is_in_backup in [true, false] {
+        let mut remote = Remote::start_tracker();
+        let [mut clone, mut copy] = create_request_in_doubt(&mut remote);
+        let back_up = || {
+            let client = remote.cluster.create_client("tracker");
+            back_up_database(&client, &remote.get_path("backup"), &|_| {}).unwrap();
+        };
+        if !is_in_backup {
+            back_up();
+        }
+        assert_eq!(settle_scripts(&copy), "a");
+        if is_in_backup {
+            back_up();
+        }
+        restore_backup(&mut remote, &mut [&mut clone, &mut copy]);
+        copy.push(RECOVER).unwrap();
+        clone.collect_garbage(false).unwrap();
+        assert_eq!(settle_scripts(&clone), if is_in_backup { "a" } else { "in_doubt" });
+        assert_eq!(take_issue(&clone, "bob").unwrap(), "b");
+        assert_eq!(clone.query("SELECT assignee FROM issues"), "ada, bob");
+    }
+}
+
+#[test]
+fn request_is_not_run_again_on_a_later_branch_of_the_same_name() {
+    let mut remote = Remote::start_tracker();
+    let (clone, admin) = (remote.create_clone("clone"), remote.create_clone("admin"));
+    clone.create_branch("side", None, true).unwrap();
+    clone.sync();
+    remote.cluster.stop_node(0);
+    let options = Options { retry_timeout: Some(Duration::ZERO), ..remote.get_options() };
+    assert_fails(take_issue(&remote.open_clone("clone", options), "ada"), ErrorCode::Unavailable);
+    remote.cluster.start_node(0);
+    copy_directory(clone.get_directory(), &remote.get_path("copy"));
+    assert_eq!(settle_scripts(&remote.open_clone("copy", remote.get_options())), "a");
+
+    admin.merge("origin/side", ConflictPolicy::Stop).unwrap();
+    admin.sync();
+    remote.cluster.create_client("tracker").delete_branch("side").unwrap();
+    admin.create_branch("side", None, true).unwrap();
+    admin.sync();
+    assert_eq!(settle_scripts(&clone), "in_doubt");
+    assert_eq!(clone.query("SELECT assignee FROM issues"), "ada, NULL");
 }

@@ -5,7 +5,7 @@ use anabranch_sql::{Script, ScriptFailure, ScriptOutput};
 use anabranch_table::{ChainHash, SchemaVersion};
 use serde::{Deserialize, Serialize};
 
-use super::CloneId;
+use super::{BranchId, CloneId};
 
 /// The most scripts in one request.
 pub const MAX_SCRIPT_COUNT: usize = 256;
@@ -32,6 +32,8 @@ pub struct ScriptRequest {
     pub id: RequestId,
     /// The last entry that the clone knew of when it recorded the request.
     pub last_entry: EntryReference,
+    /// The ID of the branch then, if the clone knew it.
+    pub branch_id: Option<BranchId>,
     /// Whether an earlier command may have sent the request.
     pub is_repeated: bool,
     /// The version that the branch must be at.

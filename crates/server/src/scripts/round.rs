@@ -139,8 +139,10 @@ fn find_progress(merger: &PushMerger, round: &Round, call: &ScriptCall) -> Resul
         return Err(ServerError::create_unavailable("the database has just been replaced"));
     }
     let log = state.get_log(&call.path)?;
-    let has_last_entry = log.branch.contains_entry(nodes, &request.last_entry)?;
-    let progress = log.requests.find_progress(nodes, request, has_last_entry)?;
+    let is_replaced =
+        request.is_repeated && request.branch_id.is_some_and(|id| Some(id) != log.branch_id);
+    let is_same_log = !is_replaced && log.branch.contains_entry(nodes, &request.last_entry)?;
+    let progress = log.requests.find_progress(nodes, request, is_same_log)?;
     if matches!(&progress, RequestProgress::Known(it) if it.len() < request.scripts.len()) {
         merger.backlog.require_free_memory()?;
         state.check_unfrozen(&call.path.database)?;

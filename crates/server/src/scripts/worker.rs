@@ -232,6 +232,7 @@ mod tests {
         let request = ScriptRequest {
             id: RequestId { clone: CloneId::default(), sequence: 0, nonce: 0 },
             last_entry: Default::default(),
+            branch_id: None,
             is_repeated: false,
             version: Default::default(),
             chain_hash: Default::default(),

@@ -46,12 +46,12 @@ pub(crate) struct RequestTable {
 }
 
 impl RequestTable {
-    /// `has_last_entry` tells whether the branch has [`ScriptRequest::last_entry`].
+    /// `is_same_log` tells whether the branch is the one of `request`, and has its [`ScriptRequest::last_entry`].
     pub fn find_progress(
         &self,
         nodes: &NodeStore,
         request: &ScriptRequest,
-        has_last_entry: bool,
+        is_same_log: bool,
     ) -> Result<RequestProgress> {
         let (key, index) = (&request.id.clone.0, request.last_entry.index);
         let value = self
@@ -66,7 +66,7 @@ impl RequestTable {
             None => (index >= self.dropped_end_index).then(Vec::new),
         };
         // A restore loses records, and `push --recover` returns their commits without them.
-        let may_be_lost = !has_last_entry
+        let may_be_lost = !is_same_log
             || request.is_repeated && self.restored_index.is_some_and(|restored| index <= restored);
         let outcomes = outcomes.filter(|it| it.len() >= request.scripts.len() || !may_be_lost);
         Ok(outcomes.map_or(RequestProgress::Forgotten { next_sequence }, RequestProgress::Known))
@@ -130,6 +130,7 @@ mod tests {
         ScriptRequest {
             id: RequestId { clone: CloneId([clone; _]), sequence, nonce: 0 },
             last_entry: EntryReference { index, ..EntryReference::default() },
+            branch_id: None,
             is_repeated: true,
             version: Default::default(),
             chain_hash: Default::default(),

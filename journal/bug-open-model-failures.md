@@ -13,22 +13,24 @@ inferred the causes from them.
 
 | Seed of the command model | Failure |
 |---|---|
-| 24, 1101 | `ours` supersedes a write of a retired version, and lists nothing |
-| 141 | `resolve --sql` in a branch merge at a retired version hints at `sync`, which does not help |
-| 177 | `--on-conflict theirs` stops a branch merge at a consequence of a migration |
-| 299 | `ours` discards the other side's newest write to a cell, and reveals its write at an older version instead of ours |
-| 355 | Both sides have reverted an identical row. Their merge conflicts, and `ours` leaves one row too many |
+| 1443, 1731 | A branch merge leaves out a write of a version that was retired by force. Until that merge is pushed, a new child of the written row has a false conflict that only `theirs` wins, and `migrate abort` moves its commit to a branch |
+| 2126 | One side has reverted an identical row, and the other has reverted that revert. `ours` also discards and lists a third identical insert of the key, instead of moving it |
 | 192 | A delete conflicts with a delete and a reinsert, but merges with them if a migration precedes the reinsert |
 | 966 | A choice against a `MAX` cell discards a later write to it only if that has the same schema version |
 | 1344 | A conflict that a later delete has made obsolete is reported only if a migration precedes that delete |
 | `SEED_9102` | A discarded update of the winning side returns only if a migration separates it from the other updates of its row |
 
-The 16 open histories of the token model and six open seeds of the command model pass with the [merge guard](../docs/merging.md).
+[The fixed failures](scope-of-choices.md) have their own page.
 
 ## Cause
 
 The last four follow from the rules, which apply to each schema version separately. An unrelated migration can therefore change a
-conflict or what a choice discards. Every discarded write is listed in both runs.
+conflict or what a choice discards. Every discarded write is listed in both runs. The model reports a difference of rows without a difference of
+the listings as another kind of failure, which no seed has.
+
+The reverts follow from rule 4. Each delete is the only one that had one of the updates, so neither can go first. The hint names `sql`.
+
+A graft records the writes of the commit that it replaces, and every descendant counts as having had them. A commit that follows the merge never had them.
 
 ## Fix
 

@@ -99,8 +99,7 @@ is accepted, other clones do not see the retracted writes. The cost is one more 
 ## Limits
 
 - Assignments that keep their values are listed one by one. More than 64 MiB of them are refused, and a remote with a smaller limit refuses the push.
-- The write that a recovery or a retired cell supersedes stays in effect, so it is not listed as discarded.
-- A choice that is refused after a renumbering is repeated without one, as in the model. No test of the client reaches that.
+- The write that a recovery or a retired cell supersedes stays in effect. [It is listed as discarded](scope-of-choices.md) all the same.
 
 ## Tests
 

@@ -63,7 +63,7 @@ of a change that may lose and that it does not precede. The command model relate
 | A linked key loses its earlier writes | Detected | Not run |
 | A `cell` conflict discards the row's other cells | Detected | Detected |
 
-The first bound failed 25 of 3,000 token seeds. Of the nine that were minimized, four were the bugs above. In five the bound was wrong, because a key or a cell loses whole,
+The first bound failed at least 25 of 3,000 token seeds. Of the nine that were minimized, four were the bugs above. In five the bound was wrong, because a key or a cell loses whole,
 and a discard can reveal a conflict that a later write had ended.
 
 The command model now records each cell that `--sql` assigns as a write with a receipt, which replaces the excuse for repeated values. A statement that repeats a value is not lost if a delete or a

@@ -81,8 +81,19 @@ impl Restore {
         }
     }
 
-    /// Sets [`Self::writes`] from [`Self::discarded_commits`]. `history` is that of `target`.
-    fn amend_writes(&mut self, sides: &Sides, target: &WriteTarget, history: &TargetHistory) {
+    /// Adds `commits` to [`Self::discarded_commits`], and derives [`Self::writes`] from those.
+    fn discard_commits(
+        &mut self,
+        sides: &Sides,
+        target: &WriteTarget,
+        commits: Vec<CommitId>,
+    ) -> Result<()> {
+        self.discarded_commits.extend(commits);
+        self.discarded_commits.sort_unstable();
+        self.discarded_commits.dedup();
+        let history = sides.read_target(target)?;
+        let schema = sides.merge.history.get_schema(sides.merge.merged, target.version)?;
+        let has_content_key = schema.require_table(target.row.table)?.content_key.is_some();
         let is_merged = |stamp: &Stamp| !sides.is_resolving(stamp);
         let remains = |stamp: &Stamp| is_merged(stamp) && !self.is_discarded(stamp);
         let count_sides = |write| {
@@ -103,7 +114,9 @@ impl Restore {
                     let mut amendments = amended.into_iter().flat_map(|it| it.get_amendments());
                     if target.column.is_none() && amendments.any(|it| self.is_discarded(&it.0)) {
                         let retraction = RestoredWrite::new(write, target, AmendmentKind::Retract);
-                        let is_contested = self.is_discarded(&write.stamp) && !write.is_delete();
+                        let is_contested = has_content_key
+                            && self.is_discarded(&write.stamp)
+                            && !write.is_delete();
                         writes.push(RestoredWrite { is_contested, ..retraction });
                     }
                 }
@@ -133,6 +146,7 @@ impl Restore {
             }));
         }
         self.writes = writes;
+        Ok(())
     }
 }
 
@@ -312,11 +326,8 @@ impl Resolution {
                     table.name
                 )));
             }
-            restore.discarded_commits.extend(commits);
-            restore.discarded_commits.sort_unstable();
-            restore.discarded_commits.dedup();
             restore.operation_index = operation_index;
-            restore.amend_writes(sides, &target, &history);
+            restore.discard_commits(sides, &target, commits)?;
         }
         Ok(())
     }
@@ -340,10 +351,8 @@ impl Resolution {
         for (target, commits) in targets {
             let restore = self.restores.entry(target.clone()).or_default();
             restore.loser = restore.loser.or((!commits.is_empty()).then_some(loser));
-            restore.discarded_commits.extend(commits);
-            restore.discarded_commits.sort_unstable();
             restore.operation_index = Some(index);
-            restore.amend_writes(sides, &target, &sides.read_target(&target)?);
+            restore.discard_commits(sides, &target, commits)?;
         }
         Ok(())
     }
@@ -378,7 +387,11 @@ impl Resolution {
         let history = sides.read_target(target)?;
         // A restore would hide a disagreement about `target`, which needs a choice of its own.
         if !sides.list_exclusive(winner, &history).is_empty() && !history.is_disputed() {
-            self.restores.entry(target.clone()).or_default().amend_writes(sides, target, &history);
+            self.restores.entry(target.clone()).or_default().discard_commits(
+                sides,
+                target,
+                Vec::new(),
+            )?;
         }
         Ok(())
     }

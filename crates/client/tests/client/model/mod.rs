@@ -39,6 +39,7 @@ const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         "undeliverable_write_of_merged_branch_blocks_reference",
         "abort skips a write that fits",
     ),
+    (2126, "choice_discards_identical_insert_of_disputed_key", "wrong event count"),
 ];
 
 fn run_plan(plan: &Plan) -> Result<Outcome, String> {

@@ -36,6 +36,7 @@ impl Watcher {
         let Some(WatchedCommit { info, remote_schema_version, changes }) = commit else {
             return Ok(None);
         };
+        // An author's clock beyond the range of `datetime` must not stop the feed.
         let time = convert_value(python, &Value::Timestamp(info.time))
             .or_else(|_| convert_value(python, &Value::Timestamp(0)))?;
         let (cursor, id) = (info.cursor.to_string(), info.id.to_string());

@@ -6,8 +6,8 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anabranch_client::{
-    CommitId, ConflictPolicy, Cursor, ErrorCode, FollowOptions, NamedRow, Options, PushOptions,
-    RowDifference, Side, Value, WatchOptions, WatchStart, WatchedCommit, Watcher,
+    CloneRequest, CommitId, ConflictPolicy, Cursor, ErrorCode, FollowOptions, NamedRow, Options,
+    PushOptions, RowDifference, Side, Value, WatchOptions, WatchStart, WatchedCommit, Watcher,
 };
 use anabranch_server::testing::TestCluster;
 use itertools::Itertools;
@@ -195,6 +195,45 @@ fn clone_of_an_older_version_sees_late_commits_as_rows_of_the_newest() {
     let versions = commits.iter().map(|it| (it.info.schema_version.0, it.remote_schema_version.0));
     assert_eq!(versions.collect_vec(), [(1, 3)]);
     assert_eq!(reader.get_status().unwrap().schema_version.0, 1);
+}
+
+#[test]
+fn merged_branch_is_listed_once_also_after_its_version_is_retired() {
+    let remote = start_remote();
+    let writer = remote.create_clone("writer");
+    writer.create_branch("topic", None, true).unwrap();
+    for sql in [&*format_event_insert(12_000), "DELETE FROM issues WHERE id = 'b'"] {
+        writer.commit_sql(sql);
+        writer.sync();
+    }
+    writer.switch_branch("main").unwrap();
+    writer.commit_sql("UPDATE issues SET title = 'main' WHERE id = 'a'");
+    writer.merge("origin/topic", ConflictPolicy::Stop).unwrap();
+    writer.sync();
+    let admin = remote.upgrade_to(2);
+    let client = admin.get_remote_client(None).unwrap();
+    client.retire_version("main", anabranch_client::SchemaVersion(1), true).unwrap();
+
+    let mut replica = Replica::default();
+    let ids = replica.apply(&mut watch(&writer, "start".parse().unwrap(), None));
+    assert!(replica == Replica::read(&writer));
+    let log = writer.read_log(None).unwrap().map(|commit| commit.unwrap().commit_id).collect_vec();
+    assert_eq!(ids, log.into_iter().rev().collect_vec());
+}
+
+#[test]
+fn lazy_clone_watches_and_waits() {
+    let remote = start_remote();
+    let writer = remote.create_clone("writer");
+    let request = CloneRequest { is_lazy: true, ..CloneRequest::default() };
+    let reader = remote.create_clone_with("reader", request);
+    writer.commit_sql("DELETE FROM issues WHERE id = 'b'");
+    writer.sync();
+    assert_eq!(describe_commits(&mut watch(&reader, WatchStart::Clone, None)), ["delete issues b"]);
+    assert!(reader.wait_for_commit(None, TIMEOUT).unwrap());
+    let report = reader.pull_with_wait(None, ConflictPolicy::Stop, TIMEOUT).unwrap();
+    assert_eq!((report.pulled_commit_count, &*reader.query("SELECT id FROM issues")), (1, "a"));
+    assert!(!reader.wait_for_commit(None, Duration::ZERO).unwrap());
 }
 
 #[test]

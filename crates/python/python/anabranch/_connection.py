@@ -29,7 +29,7 @@ class MigrationReport(TypedDict):
 
 class _OptionalSyncFields(TypedDict, total=False):
     migration: MigrationReport
-    settled_requests: list[dict[str, Any]]
+    settled_scripts: list[dict[str, Any]]
     dropped_rows: list[str]
     discarded_writes: list[dict[str, Any]]
     kept_writes: list[dict[str, Any]]

@@ -173,7 +173,8 @@ class Benchmark:
         def insert_rows(connection: Any, placeholder: str) -> int:
             statement = f"INSERT INTO issues (id, title) VALUES ({placeholder}, 'new')"
             cursor = connection.cursor()
-            cursor.execute("BEGIN")
+            if getattr(connection, "autocommit", False) is True:
+                cursor.execute("BEGIN")
             cursor.executemany(statement, [[-index] for index in range(STATEMENT_COUNT)])
             row_count: int = cursor.rowcount
             cursor.execute("ROLLBACK")

@@ -201,7 +201,11 @@ fn execute_statement(
     let begins = is_write(statement)
         && !is_in_transaction(session)
         && (!autocommit || parameter_rows.len() > 1);
-    if begins {
+    // Under the clone's lock, a statement needs no file lock of its own.
+    let is_exclusive = begins && parameter_rows.len() > 1;
+    if is_exclusive {
+        session.begin_exclusive_transaction()?;
+    } else if begins {
         session.query("BEGIN", &[])?;
     }
     let mut result = ResultSet::default();
@@ -211,6 +215,7 @@ fn execute_statement(
     match &changed_row_count {
         Err(_) if begins => drop(session.query("ROLLBACK", &[])?),
         Ok(_) if begins && autocommit => drop(session.query("COMMIT", &[])?),
+        Ok(_) if is_exclusive => session.release_lock()?,
         _ => {}
     }
     let is_dml = matches!(statement.kind(), StatementKind::Dml(_));

@@ -1,17 +1,19 @@
 //! The change feed. An interrupted call consumes no commit and no change.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_client::{self as client, Result, RowDifference, Value, WatchedCommit};
+use anabranch_client::{self as client, NamedRow, Result, RowDifference, Value, WatchedCommit};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyTuple};
+use pyo3::types::{PyDict, PyString, PyTuple};
 
 use crate::blocking::{lock_interruptibly, run_inline, run_on_thread};
-use crate::values::{convert_named_row, convert_value};
+use crate::values::convert_value;
 
-const BATCH_CHANGE_COUNT: usize = 16_384;
+/// Larger batches live long enough to cause full runs of Python's garbage collector.
+const BATCH_CHANGE_COUNT: usize = 2048;
 
 #[pyclass(frozen, module = "anabranch._native")]
 pub struct Watcher(Arc<Mutex<client::Watcher>>);
@@ -67,9 +69,9 @@ pub struct Changes(client::Changes);
 
 /// The fields of `anabranch.Change`.
 type Change<'py> = (
-    String,
+    Bound<'py, PyString>,
     Bound<'py, PyDict>,
-    &'static str,
+    Bound<'py, PyString>,
     Option<Bound<'py, PyDict>>,
     Option<Bound<'py, PyDict>>,
     u32,
@@ -89,20 +91,38 @@ impl Changes {
             true => run_inline(python, read)?,
             false => run_on_thread(python, read)?,
         };
+        let mut names = NameCache { python, strings: HashMap::new() };
         let convert = |change: RowDifference| {
-            let convert_row = |row| convert_named_row(python, row);
-            let [before, after] =
-                [&change.before, &change.after].map(|row| row.as_ref().map(convert_row));
-            let (key, kind) = (convert_row(&change.key)?, change.get_kind());
-            Ok((
-                change.table,
-                key,
-                kind,
-                before.transpose()?,
-                after.transpose()?,
-                change.schema_version.0,
-            ))
+            let (table, kind) =
+                (names.get_string(&change.table), names.get_string(change.get_kind()));
+            let key = names.convert_row(&change.key)?;
+            let [before, after] = [&change.before, &change.after]
+                .map(|row| row.as_ref().map(|it| names.convert_row(it)));
+            Ok((table, key, kind, before.transpose()?, after.transpose()?, change.schema_version.0))
         };
         Ok((batch.into_iter().map(convert).collect::<PyResult<_>>()?, rest))
+    }
+}
+
+/// Lets the changes of a batch share the strings of their table and column names.
+struct NameCache<'py> {
+    python: Python<'py>,
+    strings: HashMap<String, Bound<'py, PyString>>,
+}
+
+impl<'py> NameCache<'py> {
+    fn get_string(&mut self, name: &str) -> Bound<'py, PyString> {
+        if let Some(string) = self.strings.get(name) {
+            return string.clone();
+        }
+        self.strings.entry(name.to_owned()).or_insert(PyString::intern(self.python, name)).clone()
+    }
+
+    fn convert_row(&mut self, row: &NamedRow) -> PyResult<Bound<'py, PyDict>> {
+        let cells = PyDict::new(self.python);
+        for (name, value) in row {
+            cells.set_item(self.get_string(name), convert_value(self.python, value)?)?;
+        }
+        Ok(cells)
     }
 }

@@ -1,10 +1,10 @@
 //! SQL values as Python's.
 
-use anabranch_client::{Error, ErrorCode, NamedRow, Value};
+use anabranch_client::{Error, ErrorCode, Value};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBool, PyBytes, PyDelta, PyDict, PyFloat, PyInt, PyString, PyTuple};
+use pyo3::types::{PyBool, PyBytes, PyDelta, PyFloat, PyInt, PyString, PyTuple};
 
 use crate::errors::convert_error;
 
@@ -83,10 +83,4 @@ pub fn convert_value<'py>(python: Python<'py>, value: &Value) -> PyResult<Bound<
 pub fn convert_row<'py>(python: Python<'py>, row: &[Value]) -> PyResult<Bound<'py, PyTuple>> {
     let cells = row.iter().map(|value| convert_value(python, value));
     PyTuple::new(python, cells.collect::<PyResult<Vec<_>>>()?)
-}
-
-pub fn convert_named_row<'py>(python: Python<'py>, row: &NamedRow) -> PyResult<Bound<'py, PyDict>> {
-    let cells = PyDict::new(python);
-    row.iter().try_for_each(|(name, value)| cells.set_item(name, convert_value(python, value)?))?;
-    Ok(cells)
 }

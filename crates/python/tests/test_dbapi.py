@@ -52,9 +52,11 @@ def test_write_begins_a_transaction_that_only_commit_stores(database, connection
     with pytest.raises(ZeroDivisionError), connection:
         connection.execute(INSERT, ["d"])
         raise ZeroDivisionError
-    connection.execute(INSERT, ["e"])
+    connection.executemany(INSERT, [["e"], ["f"]])
+    # The open transaction holds no lock.
+    other.executescript(INSERT, ["g"])
     connection.close()
-    assert list_ids(other) == ["a-1", "c"]
+    assert list_ids(other) == ["a-1", "c", "g"]
     with pytest.raises(anabranch.InterfaceError):
         connection.commit()
 

@@ -12,6 +12,7 @@ use anabranch_client::{
     Repository, ResultSet, ScriptOptions, WatchOptions,
 };
 use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
 use serde::Serialize;
 
 use crate::cluster::Cluster;
@@ -53,9 +54,9 @@ pub struct WatchBenchmarkOptions {
     /// Commits a second, on a fixed schedule
     #[arg(long, value_name = "N", default_value_t = 28)]
     rate: u64,
-    /// Kill the leader after half of the commits
-    #[arg(long = "kill-leader")]
-    kills_leader: bool,
+    /// Kill the leader after a third of the commits, and pause the next one after two thirds
+    #[arg(long = "faults")]
+    has_faults: bool,
     #[command(flatten)]
     directories: DirectoryOptions,
 }
@@ -161,7 +162,7 @@ pub fn measure_watchers(options: &WatchBenchmarkOptions, product: &Product) -> R
     let get_delay = |(id, time): &(CommitId, u64)| time.saturating_sub(end_times[id]);
     let get_last_delay = |index: usize| arrivals.iter().map(|it| get_delay(&it[index])).max();
     let [node_core_count, machine_core_count] =
-        core_counts.map(|it| (!options.kills_leader).then_some(it));
+        core_counts.map(|it| (!options.has_faults).then_some(it));
     Ok(WatchReport {
         last_watcher: Distribution::new((0..pushes.len()).filter_map(get_last_delay).collect()),
         each_watcher: Distribution::new(arrivals.iter().flatten().map(get_delay).collect()),
@@ -224,9 +225,16 @@ fn push_commits(
     };
     std::thread::scope(|scope| {
         let threads = Vec::from_iter(writers.iter().map(|it| scope.spawn(|| run_writer(it))));
-        if options.kills_leader {
-            sleep_until(get_due_time(options.commit_count / 2))?;
+        if options.has_faults {
+            sleep_until(get_due_time(options.commit_count / 3))?;
             cluster.restart_leader(LEADER_DOWNTIME, Progress::default())?;
+            cluster.wait_for_voters(TIMEOUT)?;
+            sleep_until(get_due_time(options.commit_count * 2 / 3))?;
+            let leader = cluster.find_leader()?;
+            cluster.nodes[leader].send_signal(Signal::STOP);
+            let result = sleep_until(get_time() + LEADER_DOWNTIME);
+            cluster.nodes[leader].send_signal(Signal::CONT);
+            result?;
         }
         let pushes = threads.into_iter().map(join_thread).collect::<Result<Vec<_>>>()?;
         Ok(pushes.into_iter().flatten().collect())

@@ -1,6 +1,6 @@
 //! Requests for the leader to run scripts.
 //!
-//! A clone makes one request at a time, and records it durably before it sends it. The record is
+//! A clone has two slots for requests, and records each durably before it sends it. The record is
 //! removed together with the pull of its commits. One that stays is *in doubt*: `sync` sends it again,
 //! and the remote answers with the outcomes that it has kept. The scripts that the threads of one
 //! handle submit meanwhile share the next request.
@@ -14,7 +14,7 @@ use anabranch_table::{ChainHash, SchemaVersion};
 
 pub(crate) use self::queue::ScriptQueue;
 pub use self::record::SettledScript;
-pub(crate) use self::record::{RecordedRequest, lock_requests, lock_settlements};
+pub(crate) use self::record::{RecordedRequest, lock_settlements, lock_slot};
 use crate::SyncReport;
 
 /// The schema and the branch that a script is written for.
@@ -24,8 +24,16 @@ pub(crate) struct ScriptTarget {
     pub branch_name: Option<String>,
 }
 
-/// Scripts with their commit messages.
-pub(crate) type ScriptList = Vec<(Script, String)>;
+/// The number of requests that a clone can make at a time. The remote keeps a record for each slot.
+const SLOT_COUNT: usize = 2;
+
+/// The contents of one request.
+pub(crate) struct ScriptBatch {
+    pub slot: usize,
+    pub target: ScriptTarget,
+    /// Each with its commit message.
+    pub scripts: Vec<(Script, String)>,
+}
 
 /// A script that the remote has run, and whose commit the clone has pulled.
 pub(crate) struct FinishedScript {

@@ -1,8 +1,7 @@
 //! Combines the scripts of the threads that share a handle, so that they share one request, its two
 //! syncs of the state file, and its pull.
 //!
-//! A thread that finds no request running makes one for all waiting scripts. It then passes that role
-//! to the first thread that has arrived meanwhile.
+//! Whenever a slot is free, the waiting scripts become a batch, whose first thread makes the request.
 
 use std::collections::VecDeque;
 use std::sync::mpsc;
@@ -12,7 +11,7 @@ use anabranch_protocol::MAX_SCRIPT_COUNT;
 use anabranch_sql::Script;
 use parking_lot::Mutex;
 
-use super::{FinishedScript, ScriptList, ScriptTarget};
+use super::{FinishedScript, SLOT_COUNT, ScriptBatch, ScriptTarget};
 use crate::{Error, Result};
 
 /// The size of the scripts at which a request is full.
@@ -24,7 +23,8 @@ pub(crate) struct ScriptQueue(Mutex<State>);
 #[derive(Default)]
 struct State {
     waiters: VecDeque<Waiter>,
-    is_running: bool,
+    /// The number of scripts in the request of each slot, which is 0 if that is free.
+    running_counts: [usize; SLOT_COUNT],
 }
 
 struct Waiter {
@@ -35,19 +35,43 @@ struct Waiter {
 }
 
 enum Signal {
-    /// The thread makes the next request.
-    Run,
+    /// The thread makes this request, and sends the result of each script to its channel.
+    Run(ScriptBatch, Vec<mpsc::Sender<Signal>>),
     Finished(Box<Result<FinishedScript>>),
 }
 
-/// Passes on the right to make a request when it is dropped, also during a panic.
-struct RunningRequest<'a>(&'a ScriptQueue);
+impl State {
+    fn start_batches(&mut self) {
+        while let Some(slot) = self.running_counts.iter().position(|count| *count == 0)
+            && let Some(target) = self.waiters.front().map(|waiter| waiter.target.clone())
+        {
+            // With equal shares, the leader runs one request while the clone pulls for another.
+            let total_count = self.waiters.len() + self.running_counts.iter().sum::<usize>();
+            let max_count = total_count.div_ceil(SLOT_COUNT).min(MAX_SCRIPT_COUNT);
+            let (mut scripts, mut signals, mut byte_count) = (Vec::new(), Vec::new(), 0);
+            while scripts.len() < max_count
+                && byte_count < MAX_REQUEST_BYTES
+                && let Some(waiter) = self.waiters.pop_front_if(|waiter| waiter.target == target)
+            {
+                byte_count += waiter.byte_count;
+                scripts.push(waiter.script);
+                signals.push(waiter.signal);
+            }
+            self.running_counts[slot] = scripts.len();
+            let (batch, runner) = (ScriptBatch { slot, target, scripts }, signals[0].clone());
+            runner.send(Signal::Run(batch, signals)).expect("a waiter stays until its result");
+        }
+    }
+}
 
-impl Drop for RunningRequest<'_> {
+/// Frees a slot when it is dropped, also during a panic.
+struct SlotGuard<'a>(&'a ScriptQueue, usize);
+
+impl Drop for SlotGuard<'_> {
     fn drop(&mut self) {
         let mut state = self.0.0.lock();
-        let next = state.waiters.front();
-        state.is_running = next.is_some_and(|next| next.signal.send(Signal::Run).is_ok());
+        state.running_counts[self.1] = 0;
+        state.start_batches();
     }
 }
 
@@ -57,54 +81,35 @@ impl ScriptQueue {
         &self,
         target: ScriptTarget,
         script: (Script, String),
-        make_request: impl Fn(&ScriptTarget, ScriptList) -> Result<Vec<Result<FinishedScript>>>,
+        make_request: impl Fn(ScriptBatch) -> Result<Vec<Result<FinishedScript>>>,
     ) -> Result<FinishedScript> {
-        let (byte_count, (signal, signals)) =
+        let (byte_count, (signal, inbox)) =
             (script.0.check_size()? + script.1.len(), mpsc::channel());
         let mut state = self.0.lock();
-        state.waiters.push_back(Waiter { target: target.clone(), script, byte_count, signal });
-        let mut is_runner = !std::mem::replace(&mut state.is_running, true);
+        state.waiters.push_back(Waiter { target, script, byte_count, signal });
+        state.start_batches();
         drop(state);
-        loop {
-            if is_runner {
-                self.run_request(&target, &make_request);
-            }
-            match signals.recv() {
-                Ok(Signal::Run) => is_runner = true,
-                Ok(Signal::Finished(result)) => return *result,
-                Err(_) => {
-                    let message = "the thread that made the request has panicked";
-                    return Err(Error::refuse(ErrorCode::Internal, message).into_in_doubt());
+        for signal in inbox {
+            match signal {
+                Signal::Run(batch, signals) => {
+                    let _slot = SlotGuard(self, batch.slot);
+                    send_results(signals, make_request(batch));
                 }
+                Signal::Finished(result) => return *result,
             }
         }
+        let message = "the thread that made the request has panicked";
+        Err(Error::refuse(ErrorCode::Internal, message).into_in_doubt())
     }
+}
 
-    /// Makes the request of the first waiter, which is for `target`.
-    fn run_request(
-        &self,
-        target: &ScriptTarget,
-        make_request: impl Fn(&ScriptTarget, ScriptList) -> Result<Vec<Result<FinishedScript>>>,
-    ) {
-        let _running = RunningRequest(self);
-        let (mut scripts, mut signals, mut byte_count) = (Vec::new(), Vec::new(), 0);
-        let mut state = self.0.lock();
-        while scripts.len() < MAX_SCRIPT_COUNT
-            && byte_count < MAX_REQUEST_BYTES
-            && let Some(waiter) = state.waiters.pop_front_if(|waiter| waiter.target == *target)
-        {
-            byte_count += waiter.byte_count;
-            scripts.push(waiter.script);
-            signals.push(waiter.signal);
-        }
-        drop(state);
-        let results = make_request(target, scripts).unwrap_or_else(|error| {
-            let copies = Vec::from_iter(signals.iter().skip(1).map(|_| Err(copy_error(&error))));
-            [Err(error)].into_iter().chain(copies).collect()
-        });
-        for (signal, result) in signals.into_iter().zip(results) {
-            signal.send(Signal::Finished(result.into())).ok();
-        }
+fn send_results(signals: Vec<mpsc::Sender<Signal>>, results: Result<Vec<Result<FinishedScript>>>) {
+    let results = results.unwrap_or_else(|error| {
+        let copies = Vec::from_iter(signals.iter().skip(1).map(|_| Err(copy_error(&error))));
+        [Err(error)].into_iter().chain(copies).collect()
+    });
+    for (signal, result) in signals.into_iter().zip(results) {
+        signal.send(Signal::Finished(result.into())).ok();
     }
 }
 

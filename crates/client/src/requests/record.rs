@@ -1,5 +1,7 @@
 //! The record of a request, and what a sync reports of one that was in doubt.
 
+use std::collections::BTreeMap;
+
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::CommitId;
 use anabranch_protocol::{ScriptOutcome, ScriptRequest};
@@ -11,15 +13,15 @@ use serde::{Deserialize, Serialize};
 use crate::storage::{CloneStorage, Update};
 use crate::{Error, Result};
 
-/// Locks of the clone's own store. The first two give requests and settlements their turns.
+/// Locks of the clone's own store. The first two give the requests of a slot, and settlements, their turns.
 const REQUEST_LOCK: &str = "request";
 const SETTLEMENT_LOCK: &str = "settlement";
-/// Held by the process that has recorded the request. It is taken and tested under the clone's lock.
+/// Held by the process that has recorded the request of a slot. It is taken and tested under the clone's lock.
 const RUNNING_LOCK: &str = "running-request";
 
-/// Waits for the right to make a request.
-pub(crate) fn lock_requests(storage: &CloneStorage) -> Result<Lock> {
-    wait_for_lock(storage, REQUEST_LOCK)
+/// Waits for the right to make a request in `slot`.
+pub(crate) fn lock_slot(storage: &CloneStorage, slot: usize) -> Result<Lock> {
+    wait_for_lock(storage, &format!("{REQUEST_LOCK}-{slot}"))
 }
 
 /// Waits for the right to settle a request.
@@ -44,37 +46,63 @@ pub(crate) struct RecordedRequest {
     pub request: ScriptRequest,
 }
 
-impl Record for RecordedRequest {
-    const NAME: &'static str = "request for scripts";
+/// The recorded requests by slot.
+#[derive(Default, Serialize, Deserialize)]
+struct RecordedRequests(BTreeMap<usize, RecordedRequest>);
+
+impl Record for RecordedRequests {
+    const NAME: &'static str = "requests for scripts";
     const FORMAT_VERSION: u8 = 1;
 }
 
-impl VisitTrees for RecordedRequest {
+impl VisitTrees for RecordedRequests {
     fn visit_trees(&self, _visit: &mut dyn FnMut(&LayeredTree)) {}
 }
 
 impl Update {
-    /// Marks the request that is about to be recorded as running, until the result is dropped.
-    pub(crate) fn mark_request_running(&self) -> Result<Lock> {
-        wait_for_lock(&self.storage, RUNNING_LOCK)
+    /// Marks the request that is about to be recorded in `slot` as running, until the result is dropped.
+    pub(crate) fn mark_request_running(&self, slot: usize) -> Result<Lock> {
+        wait_for_lock(&self.storage, &format!("{RUNNING_LOCK}-{slot}"))
     }
 
-    /// Returns the recorded request, unless it is still running.
-    pub(crate) fn read_request_in_doubt(&self) -> Result<Option<RecordedRequest>> {
-        let is_running = self.stores.get_own_store().try_lock(RUNNING_LOCK)?.is_none();
-        let object = self.state.request_in_doubt.filter(|_| !is_running);
-        Ok(object.map(|hash| self.stores.get_nodes().get_object(&hash)).transpose()?)
+    fn read_requests(&self) -> Result<RecordedRequests> {
+        let object = self.state.request_in_doubt.map(|it| self.stores.get_nodes().get_object(&it));
+        Ok(object.transpose()?.unwrap_or_default())
     }
 
-    pub(crate) fn require_no_request(&self) -> Result<()> {
-        match self.state.request_in_doubt {
-            None => Ok(()),
-            Some(_) => Err(Error::refuse_with_hint(
-                ErrorCode::Usage,
-                "cannot run a script on the remote while the outcome of an earlier one is unknown",
-                "run `anabranch sync`, which prints that outcome",
-            )),
+    /// Replaces the request of `slot`, without saving that.
+    pub(crate) fn set_request(
+        &mut self,
+        slot: usize,
+        request: Option<RecordedRequest>,
+    ) -> Result<()> {
+        let mut requests = self.read_requests()?;
+        requests.0.remove(&slot);
+        requests.0.extend(request.map(|request| (slot, request)));
+        let put_object = || self.stores.get_nodes().put_object(&requests, &[]);
+        self.state.request_in_doubt = (!requests.0.is_empty()).then(put_object).transpose()?;
+        Ok(())
+    }
+
+    /// Returns the recorded requests that are not running, by slot.
+    pub(crate) fn list_requests_in_doubt(&self) -> Result<Vec<(usize, RecordedRequest)>> {
+        let mut requests = Vec::new();
+        for (slot, request) in self.read_requests()?.0 {
+            let lock = self.stores.get_own_store().try_lock(&format!("{RUNNING_LOCK}-{slot}"))?;
+            requests.extend(lock.map(|_| (slot, request)));
         }
+        Ok(requests)
+    }
+
+    pub(crate) fn require_no_request_in_doubt(&self) -> Result<()> {
+        if self.list_requests_in_doubt()?.is_empty() {
+            return Ok(());
+        }
+        Err(Error::refuse_with_hint(
+            ErrorCode::Usage,
+            "cannot run a script on the remote while the outcome of an earlier one is unknown",
+            "run `anabranch sync`, which prints that outcome",
+        ))
     }
 }
 

@@ -60,7 +60,7 @@ impl Connection {
         let FinishedScript { output, commit, report } = connections.get_script_queue().run_script(
             target,
             (script, message.to_owned()),
-            |target, scripts| run_scripts(storage, connections, target, scripts),
+            |batch| run_scripts(storage, connections, batch),
         )?;
         output.results.iter().try_for_each(|result| result.write_to(sink)).map_err(|error| {
             match commit {

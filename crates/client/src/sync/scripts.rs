@@ -15,20 +15,18 @@ use super::{PushOptions, push_or_stop};
 use crate::connections::ConnectionCache;
 use crate::remote::{create_identity, require_same_version};
 use crate::requests::{
-    FinishedScript, RecordedRequest, ScriptList, ScriptTarget, SettledScript, lock_requests,
-    lock_settlements,
+    FinishedScript, RecordedRequest, ScriptBatch, SettledScript, lock_settlements, lock_slot,
 };
 use crate::sql::require_branch;
-use crate::storage::{CloneStorage, Update, Upstream};
+use crate::storage::{CloneStorage, Update, Upstream, Workspace};
 use crate::{ConflictPolicy, Error, Result, SyncReport, VersionError};
 
 /// How often a request gets a new ID because the remote has refused the previous one.
 const MAX_RENEWAL_COUNT: usize = 3;
 
 /// One call of [`run_scripts`].
-struct RequestRun<'a> {
-    target: &'a ScriptTarget,
-    scripts: ScriptList,
+struct RequestRun {
+    batch: ScriptBatch,
     /// Whether the clone's saved state may have the request.
     is_recorded: bool,
     /// The outcomes, or the error with which the remote has refused all attempts.
@@ -37,24 +35,19 @@ struct RequestRun<'a> {
     version_error: Option<VersionError>,
 }
 
-/// Has the leader run `scripts` after the clone's commits, and returns the result of each.
+/// Has the leader run the scripts of `batch` after the clone's commits, and returns the result of each.
 pub(crate) fn run_scripts(
     storage: &CloneStorage,
     connections: &ConnectionCache,
-    target: &ScriptTarget,
-    scripts: ScriptList,
+    batch: ScriptBatch,
 ) -> Result<Vec<Result<FinishedScript>>> {
-    let _lock = lock_requests(storage)?;
-    let mut run = RequestRun {
-        target,
-        scripts,
-        is_recorded: false,
-        result: Ok(Vec::new()),
-        version_error: None,
-    };
+    let _lock = lock_slot(storage, batch.slot)?;
+    let mut run =
+        RequestRun { batch, is_recorded: false, result: Ok(Vec::new()), version_error: None };
     let update = Update::begin(storage)?;
     run.check_clone(&update)?;
-    let _running = update.mark_request_running()?;
+    update.require_no_request_in_doubt()?;
+    let _running = update.mark_request_running(run.batch.slot)?;
     let report = Exchange::run_operation(update, connections, None, LockPolicy::Release, |it| {
         run.make_request(it)
     });
@@ -91,14 +84,13 @@ fn convert_failure(failure: ScriptFailure) -> Error {
     Error::refuse_with_hint(code, message, hint)
 }
 
-impl RequestRun<'_> {
+impl RequestRun {
     fn check_clone(&self, update: &Update) -> Result<()> {
-        require_branch(update, self.target.branch_name.as_deref())?;
-        let ((expected, chain_hash), local) = (self.target.version, update.get_version());
+        require_branch(update, self.batch.target.branch_name.as_deref())?;
+        let ((expected, chain_hash), local) = (self.batch.target.version, update.get_version());
         if chain_hash != update.get_head().get_chain_hash() {
             return Err(VersionError::Unexpected { local, expected }.into());
         }
-        update.require_no_request()?;
         update.require_no_claim("run a script on the remote")?;
         update.require_clean("a script for the remote")
     }
@@ -135,7 +127,8 @@ impl RequestRun<'_> {
         })?;
         let ReceivedReply { mut reply, fetched } = match result {
             Err(error) if !is_unanswered && error.get_code() != ErrorCode::Unavailable => {
-                (exchange.update.state.request_in_doubt, self.result) = (None, Err(error));
+                exchange.update.set_request(self.batch.slot, None)?;
+                self.result = Err(error);
                 return Ok(None);
             }
             result => result?,
@@ -143,7 +136,7 @@ impl RequestRun<'_> {
         let pull = |exchange: &mut Exchange, reply: &SyncReply| {
             pull_reply(exchange, reply, fetched.transpose()?, must_restart)
         };
-        let next_sequence = match take_status(&mut reply, self.scripts.len())? {
+        let next_sequence = match take_status(&mut reply, self.batch.scripts.len())? {
             ScriptStatus::Finished(outcomes) => {
                 let count =
                     outcomes.iter().flatten().filter(|(_, commit)| commit.is_some()).count();
@@ -169,7 +162,7 @@ impl RequestRun<'_> {
                 Some(next_sequence)
             }
         };
-        exchange.update.state.request_in_doubt = None;
+        exchange.update.set_request(self.batch.slot, None)?;
         Ok(next_sequence)
     }
 
@@ -178,11 +171,13 @@ impl RequestRun<'_> {
         exchange: &mut Exchange,
         min_sequence: u64,
     ) -> Result<SyncRequest> {
-        let (update, (version, chain_hash)) = (&mut *exchange.update, self.target.version);
+        let (update, (version, chain_hash)) = (&mut *exchange.update, self.batch.target.version);
         let (options, required_entry) =
             (update.storage.get_options(), update.state.branch.get_last_upstream_entry());
+        let mut clone = update.state.id;
+        clone.0[0] ^= self.batch.slot as u8;
         let id = RequestId {
-            clone: update.state.id,
+            clone,
             sequence: update.state.ancestry.generation.max(min_sequence),
             nonce: options.file_system.generate_nonce(),
         };
@@ -194,21 +189,17 @@ impl RequestRun<'_> {
             version,
             chain_hash,
             author: options.get_author(),
-            scripts: self.scripts.clone(),
+            scripts: self.batch.scripts.clone(),
         };
         let Upstream { remote: remote_name, branch: branch_name, .. } =
             exchange.remote.upstream.clone();
-        let record = RecordedRequest { remote_name, branch_name, request };
-        let object = update.stores.get_nodes().put_object(&record, &[])?;
-        let previous = update.state.request_in_doubt.replace(object);
+        let record = RecordedRequest { remote_name, branch_name, request: request.clone() };
+        let previous = update.state.request_in_doubt;
+        update.set_request(self.batch.slot, Some(record))?;
         // The operation saves the state again when it ends, so that must not have an unsent request.
         update.save().inspect_err(|_| update.state.request_in_doubt = previous)?;
         self.is_recorded = true;
-        Ok(SyncRequest {
-            required_entry,
-            scripts: Some(record.request.into()),
-            ..SyncRequest::default()
-        })
+        Ok(SyncRequest { required_entry, scripts: Some(request.into()), ..SyncRequest::default() })
     }
 }
 
@@ -254,8 +245,8 @@ fn create_forgotten_failure() -> ScriptFailure {
     ScriptFailure::new(ErrorCode::InDoubt, message)
 }
 
-/// Runs `sync` on `update`, and adds the outcomes of the request in doubt to its report. That request
-/// stays recorded if the sync fails, so that the next one reports it.
+/// Runs `sync` on `update`, and adds the outcomes of the requests in doubt to its report. They
+/// stay recorded if the sync fails, so that the next one reports them.
 pub(super) fn settle_request(
     update: Update,
     connections: &ConnectionCache,
@@ -268,20 +259,41 @@ pub(super) fn settle_request(
     drop(update);
     let lock = lock_settlements(&storage)?;
     let update = Update::begin(&storage)?;
-    let Some(record) = update.read_request_in_doubt()? else {
+    let records = update.list_requests_in_doubt()?;
+    if records.is_empty() {
         drop(lock);
         return sync(update);
-    };
-    let upstream = Upstream::new(&record.remote_name, &record.branch_name);
-    let mut remote = connections.get_anonymous_branch(&update.stores, &update.state, upstream)?;
-    remote.identity = Some(create_identity(&update, &record.remote_name)?);
-    let stores = update.stores.clone();
+    }
+    let workspace = Workspace::clone(&update);
     drop(update);
+    let (mut slots, mut settled_scripts) = (Vec::new(), Vec::new());
+    for (slot, record) in records {
+        settled_scripts.extend(repeat_request(&workspace, connections, record)?);
+        slots.push(slot);
+    }
+    let mut report = SyncReport { settled_scripts, ..sync(Update::begin(&storage)?)? };
+    let mut update = Update::begin(&storage)?;
+    slots.into_iter().try_for_each(|slot| update.set_request(slot, None))?;
+    update.finish()?;
+    let commits = Vec::from_iter(report.settled_scripts.iter().filter_map(|it| it.commit));
+    report.pulled_commit_count = report.pulled_commit_count.saturating_sub(commits.len() as u64);
+    report.acknowledged_commits.extend(commits);
+    Ok(report)
+}
 
+fn repeat_request(
+    workspace: &Workspace,
+    connections: &ConnectionCache,
+    record: RecordedRequest,
+) -> Result<Vec<SettledScript>> {
+    let (Workspace { stores, state, .. }, upstream) =
+        (workspace, Upstream::new(&record.remote_name, &record.branch_name));
+    let mut remote = connections.get_anonymous_branch(stores, state, upstream)?;
+    remote.identity = Some(create_identity(workspace, &record.remote_name)?);
     let messages =
         Vec::from_iter(record.request.scripts.iter().map(|(_, message)| message.clone()));
     let scripts = Some(ScriptRequest { is_repeated: true, ..record.request }.into());
-    let status = match remote.send_request(&stores, SyncRequest { scripts, ..Default::default() }) {
+    let status = match remote.send_request(stores, SyncRequest { scripts, ..Default::default() }) {
         Ok(mut response) => take_status(&mut response.reply, messages.len())?,
         // The branch or the database is deleted, or the token may not write to it. With a token that
         // may not read either, the sync fails too, and the request stays recorded.
@@ -299,15 +311,9 @@ pub(super) fn settle_request(
         ScriptStatus::Finished(outcomes) => outcomes,
         ScriptStatus::Forgotten { .. } => vec![Err(create_forgotten_failure()); messages.len()],
     };
-    let mut report = sync(Update::begin(&storage)?)?;
-    let mut update = Update::begin(&storage)?;
-    update.state.request_in_doubt = None;
-    update.finish()?;
-    let settled =
-        messages.into_iter().zip(outcomes).map(|(it, outcome)| SettledScript::new(it, outcome));
-    report.settled_scripts = settled.collect();
-    let commits = Vec::from_iter(report.settled_scripts.iter().filter_map(|it| it.commit));
-    report.pulled_commit_count = report.pulled_commit_count.saturating_sub(commits.len() as u64);
-    report.acknowledged_commits.extend(commits);
-    Ok(report)
+    Ok(messages
+        .into_iter()
+        .zip(outcomes)
+        .map(|(it, outcome)| SettledScript::new(it, outcome))
+        .collect())
 }

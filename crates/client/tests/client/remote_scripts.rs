@@ -416,3 +416,37 @@ fn request_is_not_run_again_on_a_later_branch_of_the_same_name() {
     assert_eq!(settle_scripts(&clone), "in_doubt");
     assert_eq!(clone.query("SELECT assignee FROM issues"), "ada, NULL");
 }
+
+#[test]
+fn sync_settles_the_requests_of_all_threads_that_a_stopped_node_has_interrupted() {
+    let mut remote = Remote::start(&TRACKER_MIGRATIONS, &format_issue_insert(5000));
+    remote.create_clone("clone");
+    let options = Options { retry_timeout: Some(Duration::ZERO), ..remote.get_options() };
+    let (clone, barrier) = (remote.open_clone("clone", options), Barrier::new(9));
+    let run_agent = || {
+        let first = take_issue(&clone, "ada");
+        barrier.wait();
+        let mut taken = vec![first.unwrap()];
+        loop {
+            match take_issue(&clone, "ada") {
+                Ok(issue) => taken.push(issue),
+                Err(error) => return (taken, matches!(error, Error::InDoubt(_))),
+            }
+        }
+    };
+    let (taken, doubts): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
+        let agents = (0..8).map(|_| scope.spawn(run_agent)).collect_vec();
+        barrier.wait();
+        remote.cluster.stop_node(0);
+        agents.into_iter().map(|agent| agent.join().unwrap()).unzip()
+    });
+    remote.cluster.start_node(0);
+    let clone = remote.open_clone("clone", remote.get_options());
+    let settled = clone.sync().settled_scripts;
+    assert_eq!(settled.len(), doubts.into_iter().filter(|is_in_doubt| *is_in_doubt).count());
+    let reported = taken.concat().into_iter().chain(settled.iter().map(describe_outcome));
+    assert_eq!(
+        clone.query("SELECT id FROM issues WHERE assignee = 'ada'"),
+        reported.sorted().join(", ")
+    );
+}

@@ -71,6 +71,7 @@ These corrections followed from minimizing every history that differed. In each,
 | One clone deletes two joined inserts, and another deletes the one that it had and had updated (short windows 1646) | Both count as removals of one row |
 | A clone migrates on old rows and deletes a row that the published cleanup drops after an update (hostile 53233) | The delete merges, since the row is absent either way. The checker counts the dropped row as deleted |
 | Late commits change a dropped row's cell and change it back, and another changes its backfilled count (late moves 4657) | Each *cell* of a dropped row must have the writes or the value that it had at the publication |
+| A late commit gives a dropped row another key through an earlier migration (late moves 16510) | It is compared with the same row of the publication, and not with the one under its key |
 | Two equal children refer to a late insert and to the equal newer one that it joins (resolutions 201750, with 130 actions) | Those are the same parent |
 | A `MAX` write is reverted, a lower one follows, and the revert is reverted (resolutions 19793) | The later write stands. The checker had taken the two for concurrent |
 
@@ -95,7 +96,8 @@ The last three rest on their arguments alone. The new generator also found at on
 The checks against late commits ran on the newest writes of a row, because any earlier one had merged before. A restored increment breaks that argument: it returns beneath later
 increments, and still counts. One history of 130 actions added it to a row that a late commit had reinserted (resolutions 201195). Reading the code then showed a second way, which
 no seed had found. The shortcut that adds a restored difference to the current row never asked whether that row had moved. Both now conflict, and each has a scenario.
-`Mix::LATE_MOVES` was added to make such histories frequent.
+`Mix::LATE_MOVES` was added to make such histories frequent, and found two more in 20,000. In seed 19397 the increment had never left the log, but the later write's author had
+discarded it, so every amended update is now checked. In seed 15095 a move counted as accepted, because that test combined the log's lineage with an incoming retraction of the source's delete.
 
 ## What failed
 

@@ -289,20 +289,16 @@ impl RowEvaluation<'_> {
         Ok(KeyHistory { writes, amended })
     }
 
-    /// Returns the conflict of the newest and the restored writes with a late commit that may have given
+    /// Returns the conflict of the newest and the amended writes with a late commit that may have given
     /// their row another key. `history` has no retracted write.
     fn find_move_conflict(&self, history: &KeyHistory) -> Result<Option<Conflict>> {
         let Self { rows, table, ref row, .. } = *self;
-        let is_restored = |write: &&DecodedWrite| {
-            let mut amended = history.amended.iter().filter(|it| it.target == write.stamp);
-            write.is_update()
-                && amended.any(|it| {
-                    it.has_changed_since(rows.reader.branch.end_position)
-                        && it.get_status() != WriteStatus::Retracted
-                })
+        // The author of a later write may have had an amended update as discarded.
+        let is_amended = |write: &&DecodedWrite| {
+            write.is_update() && history.amended.iter().any(|it| it.target == write.stamp)
         };
         let mut heads = find_heads(history.writes.iter(), |write| &write.stamp);
-        heads.extend(history.writes.iter().filter(is_restored));
+        heads.extend(history.writes.iter().filter(is_amended));
         let (heads, mut moved_heads) = (&heads, Vec::new());
 
         for &head in heads {

@@ -3,7 +3,7 @@
 //! The guard reads only the end of a key's history, and earlier releases had weaker rules. So it
 //! reports a violation only if it is new: if no merged state had all of its witnesses as they are now.
 
-use anabranch_table::{ColumnId, RowId};
+use anabranch_table::{ColumnId, RowId, SchemaVersion};
 
 use super::key_check::KeyCheck;
 use super::target_history::{KeyHistory, TargetWrite};
@@ -12,7 +12,7 @@ use crate::merge::amended::{AmendedWrite, WriteStatus};
 use crate::merge::cell::DecodedWrite;
 use crate::merge::row::RowMerger;
 use crate::stamp::Stamp;
-use crate::{Result, WriteTarget};
+use crate::{Origin, Result, WriteTarget};
 
 /// The rule that a row violates. A conflict reports the first one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -144,9 +144,17 @@ impl RowMerger<'_> {
         history: &KeyHistory,
     ) -> Result<bool> {
         let (reader, stamp) = (self.reader, &write.stamp);
+        let read_source = |origin: &Origin| {
+            let version = SchemaVersion(origin.version.0 - 1);
+            self.get_writes().read_key(version, &origin.source, stamp.ancestors.get_prefix())
+        };
+        let sources: Vec<_> = write.list_origins().map(read_source).collect::<Result<_>>()?;
         let has_same_writes = |has_seen: &dyn Fn(&Stamp) -> bool| {
+            let older =
+                sources.iter().flat_map(|it| &it.amended).filter(|it| it.is_replacing_row());
             let has_status = |it: Witness| it.get_status(has_seen) == it.get_status(|_| true);
-            has_seen(stamp) && history.amended.iter().map(Witness::from_amended).all(has_status)
+            has_seen(stamp)
+                && history.amended.iter().chain(older).map(Witness::from_amended).all(has_status)
         };
         if has_same_writes(&|it| it.position < reader.branch.end_position)
             && (Self { branch: reader.refreshed_branch.as_ref().unwrap_or(self.branch), ..*self })

@@ -55,6 +55,12 @@ super::pin_histories! {
         HOSTILE 202405 [
             0, 14, 15, 16, 17, 18, 19, 20, 21, 22, 37, 38, 40, 41, 42, 44, 45, 47, 49, 55, 56, 64, 70, 87, 116,
         ];
+    increment_that_a_later_author_had_discarded_conflicts_with_a_move:
+        LATE_MOVES 19397 [4, 6, 10, 11, 12, 19, 25, 27, 33];
+    retraction_of_a_late_delete_exposes_a_move:
+        LATE_MOVES 15095 [9, 11, 19, 21, 40, 46, 47];
+    cleanup_drops_a_row_that_a_late_commit_has_only_moved:
+        LATE_MOVES 16510 [0, 4, 9];
     deletes_of_joined_inserts_together_had_an_update:
         SHORT_WINDOWS 1646 [1, 2, 8, 9, 10, 14, 15, 16, 18, 23];
 }

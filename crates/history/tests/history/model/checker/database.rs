@@ -160,7 +160,9 @@ impl Database {
                 })
             };
             assert!(
-                published.get(&address).is_some_and(is_same),
+                published
+                    .iter()
+                    .any(|(key, it)| (*key == address || it.0.tokens == row.tokens) && is_same(it)),
                 "a late commit lost {address:?} in a migration"
             );
         }

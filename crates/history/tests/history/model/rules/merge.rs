@@ -88,14 +88,20 @@ impl Oracle {
         // A migration may drop a row only if each cell has the writes or the value for which it was published.
         let published = self.compute_state(self.published[previous], previous).unwrap();
         let has_late_writes = |(address, row): &(&Address, &Row)| {
-            published.rows.get(address).is_none_or(|it| {
-                let is_rewritten = |column: &Name| {
-                    it.creations != row.creations || it.writes.get(column) != row.writes.get(column)
-                };
-                row.values
-                    .keys()
-                    .any(|column| it.values[column] != row.values[column] && is_rewritten(column))
-            })
+            // An earlier migration may have given the row another key.
+            let mut rows =
+                published.rows.iter().filter(|it| it.0.table == address.table).map(|it| it.1);
+            rows.find(|it| it.creations == row.creations)
+                .or(published.rows.get(address))
+                .is_none_or(|it| {
+                    let is_rewritten = |column: &Name| {
+                        it.creations != row.creations
+                            || it.writes.get(column) != row.writes.get(column)
+                    };
+                    row.values.keys().any(|column| {
+                        it.values[column] != row.values[column] && is_rewritten(column)
+                    })
+                })
         };
         let lost = dropped.into_iter().filter(has_late_writes);
         let conflicts =

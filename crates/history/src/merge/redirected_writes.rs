@@ -142,7 +142,7 @@ impl WriteCheck<'_> {
                                 || redirect.scope != RedirectScope::References
                                 || !has_parent_origins(table, &write, key)
                         }
-                        None => self.is_affected(table, &write, redirect)?,
+                        None => self.is_affected(table, &write, placed)?,
                     };
                     if is_affected && self.is_concurrent(placed, &write)? {
                         conflicts.push(self.create_conflict(
@@ -231,14 +231,17 @@ impl WriteCheck<'_> {
         &self,
         table: &TableSchema,
         write: &DecodedWrite,
-        redirect: &Redirect,
+        PlacedRedirect { redirect, positions, .. }: PlacedRedirect,
     ) -> Result<bool> {
         let Some(observed) = &write.write.observed_base else { return Ok(false) };
         if redirect.scope != RedirectScope::Removed {
             return Ok(redirect.scope == RedirectScope::Writes);
         }
         let base = BaseView::new(self.rows.history, self.rows.branch, self.rows.version, table)?;
-        let is_other_row = |(_, digest)| redirect.key.is_some() || digest != observed.digest;
+        // If the removed rows are not listed, a further late commit may have added an equal one.
+        let may_have_returned = positions.end < self.rows.older_write_end_position;
+        let is_other_row =
+            |(_, digest)| redirect.key.is_some() || may_have_returned || digest != observed.digest;
         Ok(base.get_row(&write.write.key)?.is_some_and(is_other_row))
     }
 

@@ -45,10 +45,12 @@ impl WriteCheck<'_> {
         incoming.add_entry(self.entry, self.rows.version);
         let bulk_writes = incoming.bulk_writes.into_iter().filter(|it| it.0 == table);
         let mut trees = bulk_writes.map(|(_, it)| (it.before, it.after.into())).collect_vec();
-        if let Some(state) =
-            reader.branch.versions.get(&self.rows.version).filter(|_| includes_logged)
-        {
+        let version = self.rows.version;
+        if let Some(state) = reader.branch.versions.get(&version).filter(|_| includes_logged) {
             trees.push((state.get_base_tree(table), state.get_head_tree(table)));
+            // A logged delete of an absent row shows only when that row returns to the base.
+            let base = self.rows.branch.get_state(version)?.get_base_tree(table);
+            trees.push((base, self.head.get_rows_tree(table)));
         }
         for (before, after) in trees {
             for difference in LayeredTree::from(before).diff(reader.nodes, &after) {

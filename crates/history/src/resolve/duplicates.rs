@@ -4,7 +4,7 @@
 //! leaves the keys of acknowledged rows alone. So a resolution retracts the insert and adds a
 //! [`WriteKind::Copy`]. A move never discards a user's write: it yields to whatever conflicts with it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anabranch_base::encode;
 use anabranch_table::{
@@ -182,6 +182,7 @@ impl Resolution {
                     || self.discard_moves(sides, moved_side.to_opposite(), key)?;
             }
             let collisions = keys.iter().filter(|it| it.1 && !is_changed).map(|it| it.0);
+            let disputes = conflicts.iter().filter(|it| it.kind == ConflictKind::Existence);
             let collisions = collisions.collect_vec();
             let Some(first) = collisions.first() else { return Ok(is_changed) };
             let mut mover = InsertMover {
@@ -189,6 +190,7 @@ impl Resolution {
                 rows: merge.history.get_head_at(merge.merged, first.version)?,
                 new_keys: self.moves.list_copies().map(|(key, _)| key).collect(),
                 next_ordinals: HashMap::new(),
+                disputed_keys: disputes.flat_map(|it| &it.causes).collect(),
             };
             for key in collisions {
                 if let Some(found) = mover.find_move(&self.moves, key, moved_side)? {
@@ -299,6 +301,8 @@ struct InsertMover<'a> {
     new_keys: BTreeSet<WriteTarget>,
     /// For each table and content that has moved, an ordinal below which none is free.
     next_ordinals: HashMap<RowId, u64>,
+    /// A further move of a copy under one of these keys would end the dispute on whether its row exists.
+    disputed_keys: HashSet<&'a WriteTarget>,
 }
 
 impl InsertMover<'_> {
@@ -327,6 +331,7 @@ impl InsertMover<'_> {
             matches!(insert.write.delta, RowDelta::Insert(_))
                 && !insert.write.kind.is_resolution()
                 && !insert.is_key_change()
+                && !(insert.write.original_key.is_some() && self.disputed_keys.contains(key))
                 && !sides.is_resolving(&insert.stamp)
                 && !is_used(&writes.writes, insert)
                 && !earlier.fixed_inserts.contains(&(key.clone(), insert.stamp.id))

@@ -251,6 +251,23 @@ impl Resolution {
                 lost.map(|(cause, _)| (&write.target, cause))
             });
             let stamps = losing.iter().map(|&stamp| (stamp, stamp)).chain(amended).collect_vec();
+            // A choice between an insert and its moved copy loses whole, or the row would have neither.
+            let schema = sides.merge.history.get_schema(sides.merge.merged, target.version)?;
+            let table = schema.require_table(target.row.table)?;
+            for insert in history.list_writes().filter(|_| table.content_key.is_some()) {
+                let mut amendments =
+                    history.find_amended(insert).into_iter().flat_map(|it| it.get_amendments());
+                if let Some((cause, _)) =
+                    amendments.find(|it| it.1 == AmendmentKind::Restore && has_lost(&it.0))
+                    && insert.is_plain_insert()
+                {
+                    let instances = sides.writes.list_instances(target.version, table, insert)?;
+                    let retracted = instances.into_iter().filter(|it| {
+                        it.get_amended().is_some_and(|it| it.list_commits().contains(cause))
+                    });
+                    pending.extend(retracted.map(|it| (it.key, Some(cause.clone()))));
+                }
+            }
             if target == *first {
                 first_commits.extend(stamps.iter().map(|(stamp, _)| stamp.id));
             }

@@ -72,7 +72,7 @@ impl<'a> ConsequenceCheck<'a> {
     ) -> Result<Vec<Conflict>> {
         let (finds_causes, limit) =
             (request.keeps_conflicted_rows, request.get_max_conflict_count());
-        let writes = LateWrites::new(self, reader, entry);
+        let writes = LateWrites::new(self, reader, entry)?;
         if writes.is_empty() {
             return Ok(Vec::new());
         }

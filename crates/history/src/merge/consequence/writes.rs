@@ -11,7 +11,7 @@ use crate::history::get_table;
 use crate::merge::amended::{AmendedWrite, WriteStatus};
 use crate::merge::writes::WriteReader;
 use crate::timeline::TimelineReader;
-use crate::{Branch, BulkWrite, Entry, Parent, Result, TableWrites};
+use crate::{Branch, BulkWrite, CommitId, Entry, EntryKind, Parent, Result, TableWrites};
 
 /// The writes to versions before the checked migration that no remote has passed through it yet.
 pub(super) struct LateWrites<'a> {
@@ -27,13 +27,10 @@ impl<'a> LateWrites<'a> {
         check: ConsequenceCheck<'a>,
         reader: &'a TimelineReader<'a>,
         entry: &'a Entry,
-    ) -> Self {
+    ) -> Result<Self> {
         let commits = entry.commits.iter().map(|accepted| &accepted.commit);
         let amending_reader = commits.clone().any(|it| !it.amendments.is_empty()).then_some(reader);
-        let headers =
-            commits.clone().filter(|commit| commit.is_acknowledged_through(check.version));
-        let acknowledged: HashSet<_> =
-            headers.flat_map(|header| &header.parents).map(Parent::get_id).collect();
+        let acknowledged = list_acknowledged_commits(check, entry)?;
         let changesets = commits
             .filter(|commit| !acknowledged.contains(&commit.id()))
             .flat_map(|commit| commit.list_affected_changesets());
@@ -50,7 +47,7 @@ impl<'a> LateWrites<'a> {
                 }
             }
         }
-        Self { check, amending_reader, listed_rows, bulk_writes }
+        Ok(Self { check, amending_reader, listed_rows, bulk_writes })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -148,4 +145,29 @@ impl<'a> LateWrites<'a> {
         };
         Ok(!live.is_empty() || amended.iter().any(is_reversed))
     }
+}
+
+/// Returns the commits of `entry` that another log has passed through the checked migration. Those that
+/// were late there count only if that log has also had every commit of this one.
+fn list_acknowledged_commits(check: ConsequenceCheck, entry: &Entry) -> Result<HashSet<CommitId>> {
+    let ConsequenceCheck { history, before, after, version } = check;
+    let headers = entry.list_stamped_commits().filter(|(_, it)| it.is_header()).collect_vec();
+    // A header also lists a migration that its log copied later, which the log of its author must check.
+    let mut first_position = u64::MAX;
+    if headers.iter().any(|(stamp, _)| stamp.ancestors.get_prefix() >= before.end_position) {
+        let (nodes, index) =
+            (history.get_nodes(), before.get_version_info(version).map(|it| it.entry_index));
+        let is_copied = match index {
+            Some(index) if before.holds_entry(nodes, index)? => {
+                before.get_entry(nodes, index)?.kind == EntryKind::CopiedUpgrade
+            }
+            _ => false,
+        };
+        first_position = if is_copied { 0 } else { after.get_first_position(version) + 1 };
+    }
+    let acknowledging = headers.iter().filter(|(stamp, header)| {
+        header.is_acknowledged_through(version)
+            || (header.schema_version >= version && stamp.ancestors.get_prefix() >= first_position)
+    });
+    Ok(acknowledging.flat_map(|(_, header)| &header.parents).map(Parent::get_id).collect())
 }

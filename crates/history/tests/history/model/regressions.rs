@@ -74,3 +74,18 @@ super::pin_histories! {
     changed_status_checks_earlier_writes_against_older_versions:
         SHORT_WINDOWS 851 [1, 2, 6, 8, 11, 12, 14, 16, 18, 23, 24, 25, 26, 27, 28, 30, 35, 37, 39];
 }
+
+super::pin_histories! {
+    late_commit_between_two_upgrades_redirects_a_reference:
+        HOSTILE 54797 [15, 16, 18, 23, 36, 43, 47];
+    equal_copy_returns_after_an_unlisted_removal:
+        HOSTILE 70500 [3, 7, 8, 15, 17, 19, 40];
+    copy_returns_under_a_logged_delete_in_an_unlisted_table:
+        HOSTILE 74396 [10, 11, 14, 23, 24, 25, 36, 37];
+    branch_takes_late_commits_that_were_checked_against_all_of_its_rows:
+        HOSTILE 70122 [1, 5, 8, 14, 17, 19, 21, 32, 46, 47];
+    further_move_does_not_hide_a_revert_of_the_moved_row:
+        RESOLUTIONS 201013 [2, 3, 10, 23, 25, 44, 47, 57, 58, 61, 69, 70, 85, 88, 97, 109];
+    lost_choice_of_an_insert_restores_its_moved_copy:
+        RESOLUTIONS 201379 [10, 18, 32, 44, 47, 48, 50, 51, 52, 55, 59, 64, 65, 69, 70, 71, 93];
+}

@@ -108,7 +108,7 @@ impl WriteCheck<'_> {
                     {
                         if (reference.is_some() || write.has_base_row())
                             && let Some(causes) =
-                                sources.find_causes(version, &copy, &write.stamp)?
+                                sources.find_causes(version, &copy, (table, &write))?
                         {
                             let mut conflict =
                                 self.create_conflict(table, &write, reference, None)?;
@@ -144,7 +144,7 @@ impl WriteCheck<'_> {
                         }
                         None => self.is_affected(table, &write, placed)?,
                     };
-                    if is_affected && self.is_concurrent(placed, &write)? {
+                    if is_affected && self.is_concurrent(placed, table, &write)? {
                         conflicts.push(self.create_conflict(
                             table,
                             &write,
@@ -246,7 +246,12 @@ impl WriteCheck<'_> {
     }
 
     /// Returns whether the author of `write` lacked a cause of `placed` that still stands.
-    fn is_concurrent(&self, placed: PlacedRedirect, write: &DecodedWrite) -> Result<bool> {
+    fn is_concurrent(
+        &self,
+        placed: PlacedRedirect,
+        table: &TableSchema,
+        write: &DecodedWrite,
+    ) -> Result<bool> {
         if placed.redirect.causes.is_empty() {
             let changes = match placed.input_changes.get() {
                 Some(changes) => changes,
@@ -255,19 +260,21 @@ impl WriteCheck<'_> {
                     placed.input_changes.get_or_init(|| changes)
                 }
             };
-            return Ok(self.find_unseen_change(changes.iter(), &write.stamp)?.is_some());
+            return Ok(self.find_unseen_change(changes.iter(), (table, write))?.is_some());
         }
         let (author, writes) = (&write.stamp, self.rows.get_writes());
         for (version, row) in &placed.redirect.causes {
             let history = writes.read_key(*version, row, author.ancestors.get_prefix())?;
             let changed = history.list_key_writes().chain(history.list_cell_writes());
             let changed = changed.filter(|it| it.is_effective() != it.is_effective_for(author));
-            let mut causes = changed.filter_map(|it| match it.amended {
+            let causes = changed.filter_map(|it| match it.amended {
                 Some(amended) => amended.get_newest_amendment(),
                 None => Some(it.get_stamp()).filter(|it| placed.positions.contains(&it.position)),
             });
-            if causes.any(|cause| !self.are_acknowledged(cause, author)) {
-                return Ok(true);
+            for cause in causes {
+                if !self.is_acknowledged(cause, (table, write))? {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)

@@ -74,11 +74,13 @@ impl WriteCheck<'_> {
                 let prefix = heads.get_seen_prefix();
                 let mut inherited =
                     rows.list_inherited_by_origins(row, column.id, prefix, &observed.origins)?;
-                inherited.candidates.retain(|it| {
-                    it.stamp.as_ref().is_some_and(|it| {
-                        !heads.has_seen(it) && !self.are_acknowledged(it, &head.stamp)
-                    })
-                });
+                for candidate in std::mem::take(&mut inherited.candidates) {
+                    if let Some(stamp) = candidate.stamp.as_ref().filter(|it| !heads.has_seen(it))
+                        && !self.is_acknowledged(stamp, (table, head))?
+                    {
+                        inherited.candidates.push(candidate);
+                    }
+                }
                 let is_replaced =
                     writes.iter().any(|it| !it.is_update() && !it.write.kind.is_resolution());
                 if is_replaced && inherited.candidates.iter().any(|it| it.is_update) {

@@ -1,9 +1,11 @@
 //! What the checks of a merged head share. They decide whether commits are accepted, and change no row.
 
-use anabranch_table::{Key, Snapshot, TableId};
+use anabranch_table::{Key, Snapshot, TableId, TableSchema};
 use anabranch_tree::LayeredTree;
 use itertools::Itertools;
 
+use super::amended::{WriteStatus, list_amended_writes};
+use super::cell::DecodedWrite;
 use super::row::RowMerger;
 use super::window::Window;
 use crate::stamp::Stamp;
@@ -64,13 +66,28 @@ impl WriteCheck<'_> {
             .try_for_each(|row| visit(row.key))
     }
 
-    /// Returns whether a remote branch that is being merged has accepted both commits at the merged version.
-    pub fn are_acknowledged(&self, left: &Stamp, right: &Stamp) -> bool {
-        self.entry.list_stamped_commits().any(|(stamp, commit)| {
+    /// Returns whether a remote branch that is being merged has accepted the commit `cause` together with
+    /// `write`, while that was in effect.
+    pub fn is_acknowledged(&self, cause: &Stamp, (table, write): TableWrite) -> Result<bool> {
+        let (version, author) = (self.rows.version, &write.stamp);
+        let headers = self.entry.list_stamped_commits().filter(|(stamp, commit)| {
             commit.is_header()
-                && commit.schema_version >= self.rows.version
-                && stamp.includes(left)
-                && stamp.includes(right)
-        })
+                && commit.schema_version >= version
+                && stamp.includes(cause)
+                && stamp.includes(author)
+        });
+        let Some((header, _)) = headers.last() else { return Ok(false) };
+        let amended = list_amended_writes(
+            self.rows.reader,
+            version,
+            table,
+            &write.write.key,
+            author.position,
+        )?;
+        let mut own = amended.iter().filter(|it| it.target == *author);
+        Ok(own.all(|it| it.get_status_in_view(|stamp| header.includes(stamp)) == WriteStatus::Live))
     }
 }
+
+/// A write to the merged version, with its table.
+pub(super) type TableWrite<'a> = (&'a TableSchema, &'a DecodedWrite);

@@ -331,7 +331,7 @@ impl InsertMover<'_> {
             matches!(insert.write.delta, RowDelta::Insert(_))
                 && !insert.write.kind.is_resolution()
                 && !insert.is_key_change()
-                && !(insert.write.original_key.is_some() && self.disputed_keys.contains(key))
+                && (insert.write.original_key.is_none() || !self.disputed_keys.contains(key))
                 && !sides.is_resolving(&insert.stamp)
                 && !is_used(&writes.writes, insert)
                 && !earlier.fixed_inserts.contains(&(key.clone(), insert.stamp.id))

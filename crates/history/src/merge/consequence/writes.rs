@@ -148,26 +148,22 @@ impl<'a> LateWrites<'a> {
 }
 
 /// Returns the commits of `entry` that another log has passed through the checked migration. Those that
-/// were late there count only if that log has also had every commit of this one.
+/// were late there count only if this log has copied the migration, and the other has had all of this one.
 fn list_acknowledged_commits(check: ConsequenceCheck, entry: &Entry) -> Result<HashSet<CommitId>> {
-    let ConsequenceCheck { history, before, after, version } = check;
+    let (ConsequenceCheck { before, version, .. }, nodes) = (check, check.history.get_nodes());
     let headers = entry.list_stamped_commits().filter(|(_, it)| it.is_header()).collect_vec();
-    // A header also lists a migration that its log copied later, which the log of its author must check.
-    let mut first_position = u64::MAX;
-    if headers.iter().any(|(stamp, _)| stamp.ancestors.get_prefix() >= before.end_position) {
-        let (nodes, index) =
-            (history.get_nodes(), before.get_version_info(version).map(|it| it.entry_index));
-        let is_copied = match index {
-            Some(index) if before.holds_entry(nodes, index)? => {
-                before.get_entry(nodes, index)?.kind == EntryKind::CopiedUpgrade
-            }
-            _ => false,
-        };
-        first_position = if is_copied { 0 } else { after.get_first_position(version) + 1 };
-    }
-    let acknowledging = headers.iter().filter(|(stamp, header)| {
+    let includes_late = match before.get_version_info(version).map(|it| it.entry_index) {
+        Some(index)
+            if headers.iter().any(|it| it.0.ancestors.get_prefix() >= before.end_position) =>
+        {
+            before.holds_entry(nodes, index)?
+                && before.get_entry(nodes, index)?.kind == EntryKind::CopiedUpgrade
+        }
+        _ => false,
+    };
+    let acknowledging = headers.iter().filter(|(_, header)| {
         header.is_acknowledged_through(version)
-            || (header.schema_version >= version && stamp.ancestors.get_prefix() >= first_position)
+            || (includes_late && header.schema_version >= version)
     });
     Ok(acknowledging.flat_map(|(_, header)| &header.parents).map(Parent::get_id).collect())
 }

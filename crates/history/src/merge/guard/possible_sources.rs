@@ -15,7 +15,7 @@ use itertools::Itertools;
 
 use super::source_changes::{PartialRow, SourceChange, SourcesByVersion};
 use crate::history::get_table;
-use crate::merge::write_check::WriteCheck;
+use crate::merge::write_check::{TableWrite, WriteCheck};
 use crate::stamp::Stamp;
 use crate::timeline::SkippedCopies;
 use crate::{Result, WriteTarget};
@@ -87,18 +87,18 @@ impl<'a> PossibleSources<'a> {
         Ok(tables)
     }
 
-    /// If `author` may have had a copy of another row where the merged `row` of `version` comes from,
+    /// If the author of `write` may have had a copy of another row where the merged `row` of `version` comes from,
     /// returns the written keys and cells that cause that.
     pub fn find_causes(
         &mut self,
         version: SchemaVersion,
         row: &RowId,
-        author: &Stamp,
+        write: TableWrite,
     ) -> Result<Option<Vec<WriteTarget>>> {
-        let mut causes = self.find_causes_at(version, row, author)?;
+        let mut causes = self.find_causes_at(version, row, write)?;
         for source in self.check.rows.list_exact_sources(version, row)? {
             if causes.is_none() {
-                causes = self.find_causes(SchemaVersion(version.0 - 1), &source, author)?;
+                causes = self.find_causes(SchemaVersion(version.0 - 1), &source, write)?;
             }
         }
         Ok(causes)
@@ -109,7 +109,7 @@ impl<'a> PossibleSources<'a> {
         &mut self,
         version: SchemaVersion,
         row: &RowId,
-        author: &Stamp,
+        write: TableWrite,
     ) -> Result<Option<Vec<WriteTarget>>> {
         let (check, rows, copies) = (self.check, self.check.rows, (version, row.table));
         let Some(sources) = self.sources.get(&copies) else { return Ok(None) };
@@ -119,7 +119,7 @@ impl<'a> PossibleSources<'a> {
                 entry.insert(check.scan_changes(sources, self.first_position)?)
             }
         };
-        let view = |stamp: &Stamp| author.includes(stamp);
+        let view = |stamp: &Stamp| write.1.stamp.includes(stamp);
         let find_change = |is_included: &dyn Fn(&SourceChange) -> bool| {
             let changes = changes.iter().filter(|it| is_included(it));
             let (seen, unseen): (Vec<_>, Vec<_>) = changes.partition(|it| view(&it.stamp));
@@ -130,7 +130,7 @@ impl<'a> PossibleSources<'a> {
             let lacks_redirect = |it: &&SourceChange| {
                 has_ended_redirect || it.redirect_position <= last_seen_position
             };
-            check.find_unseen_change(unseen.into_iter().filter(lacks_redirect), author)
+            check.find_unseen_change(unseen.into_iter().filter(lacks_redirect), write)
         };
         let (any_causes, previous) =
             (find_change(&|it| !it.is_additive)?, SchemaVersion(version.0 - 1));

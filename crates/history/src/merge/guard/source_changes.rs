@@ -11,7 +11,7 @@ use super::path::{Cells, PathReader};
 use super::retired_sources::RetiredSources;
 use crate::history::get_table;
 use crate::merge::visit_entries;
-use crate::merge::write_check::WriteCheck;
+use crate::merge::write_check::{TableWrite, WriteCheck};
 use crate::stamp::Stamp;
 use crate::{Entry, Result, RowDelta, RowWrite, TableWrites, WriteTarget};
 
@@ -83,18 +83,20 @@ impl SourceChange {
 }
 
 impl WriteCheck<'_> {
-    /// Returns the keys and cells of the first of `changes` that has another status for `author`.
+    /// Returns the keys and cells of the first of `changes` that has another status for the author of `write`.
     pub(in crate::merge) fn find_unseen_change<'c>(
         &self,
         changes: impl Iterator<Item = &'c SourceChange>,
-        author: &Stamp,
+        write: TableWrite,
     ) -> Result<Option<Vec<WriteTarget>>> {
+        let author = &write.1.stamp;
         let (view, retired_sources) =
             (|stamp: &Stamp| author.includes(stamp), &RetiredSources::default());
         let (rows, paths) = (self.rows, PathReader::for_author(self.rows, retired_sources, author));
-        for change in
-            changes.filter(|it| !view(&it.stamp) && !self.are_acknowledged(&it.stamp, author))
-        {
+        for change in changes.filter(|it| !view(&it.stamp)) {
+            if self.is_acknowledged(&change.stamp, write)? {
+                continue;
+            }
             let &SourceChange { version, table, ref columns, .. } = change;
             let schema = rows.history.get_schema(rows.branch, version)?;
             let changed_rows = match &change.rows {

@@ -84,6 +84,8 @@ super::pin_histories! {
         HOSTILE 74396 [10, 11, 14, 23, 24, 25, 36, 37];
     branch_takes_late_commits_that_were_checked_against_all_of_its_rows:
         HOSTILE 70122 [1, 5, 8, 14, 17, 19, 21, 32, 46, 47];
+    branch_has_not_checked_a_write_that_it_discarded:
+        HOSTILE 201132 [5, 21, 22, 23, 39, 40, 48, 50, 73, 77, 81, 82, 96, 97, 107, 108];
     further_move_does_not_hide_a_revert_of_the_moved_row:
         RESOLUTIONS 201013 [2, 3, 10, 23, 25, 44, 47, 57, 58, 61, 69, 70, 85, 88, 97, 109];
     lost_choice_of_an_insert_restores_its_moved_copy:

@@ -62,6 +62,7 @@ impl Commit {
                 for write in writes {
                     let summary = match WriteSummary::from_delta(&write.delta) {
                         WriteSummary::Insert if is_amendment => WriteSummary::Other,
+                        WriteSummary::Update(_) if write.is_structural() => WriteSummary::Other,
                         summary => summary,
                     };
                     add_write(Some(write.key.clone()), summary);

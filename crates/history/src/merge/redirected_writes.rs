@@ -198,7 +198,7 @@ impl WriteCheck<'_> {
 
     /// Returns the newest writes to a row that are made or restored at `first_position` or later, or those
     /// that give it its `reference`.
-    fn list_heads(
+    pub(super) fn list_heads(
         &self,
         table: &TableSchema,
         key: &Key,
@@ -308,7 +308,7 @@ impl WriteCheck<'_> {
     }
 
     /// Like [`Self::find_parent`], with the key that the parent had before the key changes of this version.
-    fn find_base_parent(
+    pub(super) fn find_base_parent(
         &self,
         child: &TableSchema,
         key: &Key,
@@ -320,7 +320,7 @@ impl WriteCheck<'_> {
     }
 
     /// Names the row of `write`, and also the parent if the incoming side has redirected that.
-    fn create_conflict(
+    pub(super) fn create_conflict(
         &self,
         table: &TableSchema,
         write: &DecodedWrite,

@@ -4,15 +4,18 @@
 //! It also leaves out undeliverable commits, on which a write may have built. The merge then judges
 //! by values alone. This check decides only whether commits are accepted.
 
-use anabranch_table::{MergeRule, Row, RowChange, RowId, SchemaVersion, Snapshot, TableSchema};
+use anabranch_table::{
+    ColumnId, MergeRule, Row, RowChange, RowId, SchemaVersion, Snapshot, TableSchema,
+};
+use anabranch_tree::Direction;
 
 use super::cell::{CellHeads, ColumnReference, DecodedWrite};
 use super::inheritance::list_observed_sources;
 use super::row::RowMerger;
-use super::write_check::WriteCheck;
+use super::write_check::{TableWrite, WriteCheck};
 use crate::base_view::BaseView;
 use crate::history::get_table;
-use crate::{Conflict, ConflictKind, Result};
+use crate::{Conflict, ConflictKind, Origin, Parent, Result};
 
 impl WriteCheck<'_> {
     /// Returns the conflicts of the incoming writes with writes that the merge cannot follow.
@@ -22,6 +25,9 @@ impl WriteCheck<'_> {
             && branch.list_irreproducible_versions().next().is_none()
         {
             return Ok(conflicts);
+        }
+        if self.rows.reader.has_grafts(branch.get_first_position(SchemaVersion(2)))? {
+            self.check_references(&mut conflicts)?;
         }
         let has_unseen_writes = self.find_unseen_position().is_some();
         for table in self.head.schema.tables.values() {
@@ -43,6 +49,116 @@ impl WriteCheck<'_> {
             })?;
         }
         Ok(conflicts)
+    }
+
+    /// Adds the conflicts of the incoming references to a row that an undeliverable commit has given its key.
+    fn check_references(&self, conflicts: &mut Vec<Conflict>) -> Result<()> {
+        for table in self.head.schema.tables.values() {
+            for (index, reference) in table.foreign_keys.iter().enumerate() {
+                self.visit_written_keys(table.id, false, |key| {
+                    let parent = self.find_base_parent(table, &key, reference)?;
+                    let Some(parent) = parent.filter(|_| conflicts.len() < self.max_conflict_count)
+                    else {
+                        return Ok(());
+                    };
+                    for write in
+                        self.list_heads(table, &key, Some(reference), self.entry.first_position)?
+                    {
+                        let parents = write.write.metadata.iter().flat_map(|it| &it.parents);
+                        let observed = parents.filter(|it| it.foreign_key_index as usize == index);
+                        let origins = Vec::from_iter(observed.flat_map(|it| &it.origins));
+                        if self.has_omitted_source(
+                            (table, &write),
+                            &origins,
+                            self.rows.version,
+                            &parent,
+                            &reference.parent_columns,
+                        )? {
+                            conflicts.push(self.create_conflict(
+                                table,
+                                &write,
+                                Some(reference),
+                                None,
+                            )?);
+                            break;
+                        }
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether, for the author of `write`, an undeliverable commit had decided the key or `columns` of `row`.
+    fn has_omitted_source(
+        &self,
+        (table, write): TableWrite,
+        origins: &[&Origin],
+        version: SchemaVersion,
+        row: &RowId,
+        columns: &[ColumnId],
+    ) -> Result<bool> {
+        let RowMerger { history, branch, reader, .. } = *self.rows;
+        if version.0 <= 1 {
+            return Ok(false);
+        }
+        let observed = origins.iter().filter(|it| it.version == version && it.target == *row);
+        let mut sources = Vec::from_iter(observed.map(|origin| &origin.source));
+        let previous = SchemaVersion(version.0 - 1);
+        if history.get_record(branch, version)?.lineage_map.is_identity(row.table)
+            && history.get_schema(branch, previous)?.get_table(row.table).is_some()
+        {
+            sources.push(row);
+        }
+        for source in sources {
+            let columns =
+                self.rows.list_input_columns(version, [row.table, source.table], columns)?;
+            for (graft, writes) in
+                reader.list_omitted_writes(previous, source, branch.get_first_position(version))?
+            {
+                if write.stamp.descends_from(&graft)
+                    && writes.iter().any(|it| it.may_write(&columns))
+                    && !self.is_acknowledged(&graft, (table, write))?
+                    && !self.has_pulled_barrier(write, previous)?
+                {
+                    return Ok(true);
+                }
+            }
+            if self.has_omitted_source((table, write), origins, previous, source, &columns)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the author of the incoming `write` had pulled the entry that made the commits of
+    /// `version` undeliverable, and so no longer had their writes.
+    fn has_pulled_barrier(&self, write: &DecodedWrite, version: SchemaVersion) -> Result<bool> {
+        let (branch, nodes) = (self.rows.reader.branch, self.rows.reader.nodes);
+        // A write that is in the log has passed this check.
+        let Some(index) = write.stamp.position.checked_sub(self.entry.first_position) else {
+            return Ok(true);
+        };
+        let commit = &self.entry.commits[index as usize].commit;
+        let pulled = commit.parents.iter().find_map(|parent| match parent {
+            Parent::Entry(entry) => Some(*entry),
+            Parent::Commit(_) => None,
+        });
+        let Some(pulled) = pulled.filter(|it| it.index <= branch.tip.index) else {
+            return Ok(false);
+        };
+        let (mut was_retired, mut reference) = (version < branch.first_live_version, branch.tip);
+        for entry in branch.read_entries(nodes, pulled.index + 1..=u64::MAX, Direction::Backward)? {
+            let entry = entry?;
+            (was_retired, reference) =
+                (was_retired && entry.get_retired_version() < Some(version), entry.previous);
+        }
+        let irreproducible = branch.list_irreproducible_versions().find(|&it| it > version);
+        let upgrade = irreproducible.and_then(|it| branch.get_version_info(it));
+        // The index of another log tells nothing.
+        Ok(reference == pulled
+            && (was_retired || upgrade.is_some_and(|it| it.entry_index <= pulled.index)))
     }
 
     fn check_row(

@@ -93,7 +93,8 @@ impl Restore {
         self.discarded_commits.dedup();
         let history = sides.read_target(target)?;
         let schema = sides.merge.history.get_schema(sides.merge.merged, target.version)?;
-        let has_content_key = schema.require_table(target.row.table)?.content_key.is_some();
+        let table = schema.require_table(target.row.table)?;
+        let has_content_key = table.content_key.is_some();
         let is_merged = |stamp: &Stamp| !sides.is_resolving(stamp);
         let remains = |stamp: &Stamp| is_merged(stamp) && !self.is_discarded(stamp);
         let count_sides = |write| {
@@ -121,7 +122,20 @@ impl Restore {
                     }
                 }
                 (false, _) => {
-                    writes.push(RestoredWrite::new(write, target, AmendmentKind::Retract))
+                    // A row is not discarded while the copy that the winner has made of it stands.
+                    let mut instances = Vec::new();
+                    if has_content_key && amended.is_some() && write.is_plain_insert() {
+                        instances = sides.writes.list_instances(target.version, table, write)?;
+                    }
+                    let is_contested = !instances.iter().any(|it| {
+                        let side = sides.find_side(&it.write.stamp);
+                        it.key != *target
+                            && side.is_some()
+                            && side != self.loser
+                            && it.is_effective()
+                    });
+                    let retraction = RestoredWrite::new(write, target, AmendmentKind::Retract);
+                    writes.push(RestoredWrite { is_contested, ..retraction })
                 }
                 (true, WriteStatus::Live) => kept.extend(is_contested.then_some(write)),
                 (true, _) => writes.push(RestoredWrite::new(write, target, AmendmentKind::Restore)),

@@ -28,6 +28,10 @@ impl Instance {
         self.history.find_amended(&self.write)
     }
 
+    pub fn is_effective(&self) -> bool {
+        self.history.is_effective(&self.write, |_| true)
+    }
+
     /// Returns whether it is in effect in the state that the commit `author` produced.
     pub fn is_effective_for(&self, author: &Stamp) -> bool {
         self.history.is_effective(&self.write, |stamp| author.includes(stamp))
@@ -101,8 +105,7 @@ impl KeyCheck<'_> {
     }
 
     fn check_instances(&mut self, instances: &[Instance]) -> Result<()> {
-        let mut effective =
-            instances.iter().filter(|it| it.history.is_effective(&it.write, |_| true));
+        let mut effective = instances.iter().filter(|it| it.is_effective());
         let Some(kept) = effective.next() else { return Ok(()) };
         let deciding = kept.get_amended().into_iter().flat_map(AmendedWrite::list_commits);
         let deciding = deciding.chain([&kept.write.stamp]).collect_vec();

@@ -7,7 +7,6 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 ## Open
 
 - [A conflict that a much later commit has removed is reported](bug-open-conflict-of-first-request.md)
-- [Two deletes of one key conflict although both leave no row](bug-open-deletes-of-one-key-conflict.md)
 - [A copy of a disk image replaces its original's record](bug-open-disk-image-replaces-clone-record.md)
 - [The memory of a pull grows with the unpushed commits](bug-open-long-backlog-memory.md)
 - [Open failures of the model tests](bug-open-model-failures.md)
@@ -109,6 +108,7 @@ These are fixed, unless their file says otherwise.
 - [A copy without lineage passed to another row where no redirect showed it](bug-copy-passes-without-redirect.md)
 - [A copy passed to another row if no window function selected it](bug-selected-copy-passes-to-other-row.md)
 - [Identical rows lost a late insert, or survived a revert](bug-identical-rows-lose-writes.md)
+- [Two deletes of one key conflict although both leave no row](bug-deletes-of-one-key-conflict.md)
 - [Writes of earlier releases redirected a concurrent write](bug-writes-of-earlier-releases-redirect-write.md)
 - [Four generated histories differed from their oracle](bug-generated-histories.md)
 - [A copy of a clone raced with the automatic collection](bug-copy-races-with-automatic-gc.md)

@@ -50,8 +50,13 @@ impl Plan {
     }
 
     /// Fails if a result column is an interval, unless a PostgreSQL client receives it. Another caller would get
-    /// text where it may expect seconds.
+    /// text where it may expect seconds. An array of dates would be returned as one of times.
     pub(crate) fn check_result_types(&self) -> Result<(), SqlError> {
+        let mut columns = self.get_result().into_iter().flat_map(|query| &query.printed.columns);
+        if columns.any(|column| column.value_type.contains(ValueType::DATE_ELEMENTS)) {
+            let message = "a result cannot be an array of dates; cast its elements with ::text or ::timestamptz";
+            return Err(SqlError::Invalid(message.into()));
+        }
         let mut columns = self.get_result().into_iter().flat_map(|query| &query.info.columns);
         if self.role == TextRole::WireStatement
             || columns.all(|it| it.extended_type != Some(ExtendedType::Interval))

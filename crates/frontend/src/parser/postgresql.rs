@@ -7,7 +7,9 @@ use super::Parser;
 use super::expression::{parse_expression, parse_expression_list};
 use super::query::{is_query_next, parse_query};
 use crate::syntax::{Arm, Expression, ExpressionKind, Join, Output, Query, Select, Source};
-use crate::typing::{ANY_FUNCTION, ARRAY_QUERY_FUNCTION, INTERVAL_TYPE, SUBSCRIPTS_FUNCTION};
+use crate::typing::{
+    ANY_FUNCTION, ARRAY_QUERY_FUNCTION, EXTRACT_FUNCTION, INTERVAL_TYPE, SUBSCRIPTS_FUNCTION,
+};
 use crate::{
     ARRAY_CONSTRUCTOR, CONVERT_FUNCTION, Operator, Result, StatementError, SubqueryKind, TokenKind,
 };
@@ -86,13 +88,13 @@ pub(super) fn accept_special_call<'a>(
                 vec![ExpressionKind::Subquery(SubqueryKind::Scalar, query).into()],
             )
         }
-        "extract" => {
+        EXTRACT_FUNCTION => {
             let operands = parser.parse_parenthesized(|parser| {
                 let field = create_text(parser.expect_name()?);
                 parser.expect("FROM")?;
                 Ok(vec![field, parse_expression(parser)?])
             })?;
-            ("date_part", operands)
+            (EXTRACT_FUNCTION, operands)
         }
         "make_interval" => return parser.parse_parenthesized(parse_interval_parts).map(Some),
         _ => return Ok(None),

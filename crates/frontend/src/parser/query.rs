@@ -53,16 +53,26 @@ pub(super) fn parse_arms<'a>(
 ) -> Result<Box<Query<'a>>> {
     parser.has_query = true;
     let mut query = Box::new(Query { with, ..Query::default() });
+    let mut has_parentheses = false;
     while query.arms.len() == query.operators.len() {
         query.arms.push(if parser.accept("VALUES") {
             Arm::Values(parser.parse_unbounded_list(parse_row)?)
         } else if parser.reader.is_next(&["("]) {
+            has_parentheses = true;
             into_arm(parser.parse_parenthesized(parse_query)?)
         } else {
             Arm::Select(parse_select(parser)?)
         });
         check_limit("number of arms of a compound query", query.arms.len(), MAX_ARM_COUNT)?;
         query.operators.extend(parser.accept_keywords::<CompoundOperator>());
+    }
+    // Only PostgreSQL has arms in parentheses, and it evaluates INTERSECT first.
+    let is_intersection = |operator: &&CompoundOperator| **operator == CompoundOperator::Intersect;
+    if has_parentheses
+        && query.operators.iter().skip_while(is_intersection).any(|it| is_intersection(&it))
+    {
+        let message = "INTERSECT after UNION or EXCEPT is ambiguous; put one of the two operations in parentheses";
+        return Err(StatementError::Invalid(message.into()));
     }
     if let Some(Arm::Select(_)) = query.arms.last() {
         query.ordering = parse_ordering(parser)?;

@@ -5,7 +5,7 @@ use anabranch_table::{ColumnType, Value};
 use super::parameters::{can_yield_operand, list_result_values};
 use super::postgresql::{
     check_compared_casts, check_json_condition, compare_json_values, convert_extracted_values,
-    refuse_extended, unify_extended,
+    refuse_extended, unify_extended, unify_time_literals,
 };
 use super::{Inference, ValueType, unite_types};
 use crate::{
@@ -134,7 +134,7 @@ fn convert_compared_values(
         return Ok(());
     }
     // A parameter that is no time fails, as a literal does.
-    if values.iter().any(|value| value.value_type == ValueType::TIMESTAMP) {
+    if values.iter().any(|value| value.value_type.is_timestamp()) {
         for value in values.iter_mut().filter(|value| is_parameter(value) && is_untyped(value)) {
             let arguments = vec![std::mem::take(*value), Expression::from_text(TIME_BOUND_CAST)];
             **value = Expression::from_call(CAST_FUNCTION, arguments, ValueType::TIMESTAMP);
@@ -239,7 +239,7 @@ fn check_compared_pair(
         refuse_bytea_literal(inference, text)?;
     }
     let is_number = |value_type: ValueType| value_type.is_only(ValueType::ANY_NUMBER);
-    if left.value_type == ValueType::TIMESTAMP
+    if left.value_type.is_timestamp()
         && let Some(text) = right.get_text().filter(|text| !is_time_bound(text))
     {
         return inference.refuse_types(StatementError::Invalid(format!(
@@ -247,7 +247,7 @@ fn check_compared_pair(
         )));
     }
     let description = match right.value_type {
-        _ if !left.value_type.contains(ValueType::TIMESTAMP) => return Ok(()),
+        _ if !left.value_type.intersects(ValueType::TIMESTAMP) => return Ok(()),
         // `coalesce(deleted_at, 0) = 0` compares two numbers where it matters.
         _ if left.value_type.intersects(ValueType::ANY_NUMBER) => return Ok(()),
         ValueType::DATE_PART => "the result of a date function that does not start with a year",
@@ -283,10 +283,7 @@ fn record_comparison(inference: &mut Inference, left: &Expression, right: &Expre
         Some(column_type) => inference.require_type(left, column_type),
         None => {}
     }
-    if [ValueType::TIMESTAMP, ValueType::DATE_TEXT]
-        .into_iter()
-        .any(|it| right.value_type.contains(it))
-    {
+    if right.value_type.intersects(ValueType::TIMESTAMP | ValueType::DATE_TEXT) {
         inference.record_time_use(left);
     }
     let has_affinity = inference.has_affinity(right);
@@ -359,7 +356,7 @@ fn find_text_target(
     let is_text_lookup = is_parameter(left)
         && right.value_type == ValueType::TEXT
         && matches!(right.kind, ExpressionKind::Column(_));
-    if left.value_type.contains(ValueType::TIMESTAMP) || is_bound_time {
+    if left.value_type.intersects(ValueType::TIMESTAMP) || is_bound_time {
         Some(ColumnType::Timestamp)
     } else {
         (left.value_type.contains(ValueType::UUID) && !is_text_lookup).then_some(ColumnType::Uuid)
@@ -430,6 +427,7 @@ pub(crate) fn unify_alternatives(
     match target {
         Some(target @ (ColumnType::Timestamp | ColumnType::Uuid)) => {
             values.iter_mut().for_each(|value| normalize_value(value, target));
+            unify_time_literals(&mut values)?;
         }
         Some(target @ ColumnType::Boolean) if are_literals_valid(target) => {
             values.iter_mut().for_each(|value| normalize_value(value, target));

@@ -181,6 +181,7 @@ fn get_argument_type(name: &str, index: usize) -> Option<ColumnType> {
 /// Returns the type of a function that computes a new value.
 fn get_result_type(name: &str, arguments: &[Expression]) -> ValueType {
     let first_type = arguments.first().map_or(ValueType::UNKNOWN, |first| first.value_type);
+    let is_field = first_type.intersects(ValueType::ANY_FIELD);
     let is_integral_modifier = |modifier: &Expression| {
         modifier.get_text().is_some_and(|text| !text.to_ascii_lowercase().starts_with("subsec"))
     };
@@ -228,6 +229,8 @@ fn get_result_type(name: &str, arguments: &[Expression]) -> ValueType {
         "unixepoch" => ValueType::UNKNOWN_NUMBER,
         "abs" | "sum" => first_type.to_number(),
         "avg" | "round" if first_type == ValueType::REAL => ValueType::REAL,
+        "round" if is_field && arguments.len() == 1 => ValueType::WHOLE_FIELD,
+        "avg" | "round" if is_field => ValueType::FRACTIONAL_FIELD,
         "avg" | "round" => ValueType::DECIMAL,
         "substr" | "substring" if first_type == ValueType::BLOB => ValueType::BLOB,
         "substr" | "substring" => ValueType::TEXT | (first_type & ValueType::BLOB),
@@ -251,7 +254,7 @@ fn create_strict_cast(
     } else if column_type == ColumnType::Timestamp {
         inference.record_time_use(&arguments[0]);
     }
-    let markers = translate_cast(inference, &mut arguments, column_type)?;
+    let value_type = translate_cast(inference, &mut arguments, column_type)?;
     // At run time a BOOLEAN looks like an INTEGER, and a `numeric` like a REAL.
     let source = match arguments[0].value_type {
         source if source.is_only(ValueType::ANY_BOOLEAN) => Some(ColumnType::Boolean),
@@ -259,7 +262,7 @@ fn create_strict_cast(
     };
     arguments.extend(source.map(|source| Expression::from_text(source.as_str())));
     let is_numeric = arguments[1].get_text() == Some(NUMERIC_CAST);
-    let value_type = if is_numeric { ValueType::DECIMAL } else { markers | column_type.into() };
+    let value_type = if is_numeric { ValueType::DECIMAL } else { value_type };
     let call = Expression::from_call(CAST_FUNCTION, arguments, value_type);
     Ok(match column_type {
         // SQLite's own cast gives the result the affinity of its type.

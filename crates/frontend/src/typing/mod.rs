@@ -20,9 +20,9 @@ pub(crate) use functions::{create_call, is_aggregate};
 pub(crate) use operations::create_operation;
 pub use postgresql::TextRole;
 pub(crate) use postgresql::{
-    ANY_FUNCTION, ARRAY_QUERY_FUNCTION, INTERVAL_TYPE, JSON_OPERATORS, SUBSCRIPTS_FUNCTION,
-    add_affinity, collate_json_values, convert_json_key, convert_json_position,
-    convert_json_results, create_arrays_item, create_lateral_item,
+    ANY_FUNCTION, ARRAY_QUERY_FUNCTION, EXTRACT_FUNCTION, INTERVAL_TYPE, JSON_OPERATORS,
+    SUBSCRIPTS_FUNCTION, add_affinity, collate_json_values, convert_json_key,
+    convert_json_position, convert_json_results, create_arrays_item, create_lateral_item,
 };
 pub use value_type::ValueType;
 
@@ -257,7 +257,7 @@ impl Inference {
 
     /// Refuses arithmetic on a TIMESTAMP, for which SQLite would take the year alone.
     fn check_arithmetic(&self, operand_types: ValueType) -> Result<()> {
-        if !operand_types.contains(ValueType::TIMESTAMP) {
+        if !operand_types.intersects(ValueType::TIMESTAMP) {
             return Ok(());
         }
         let subject = "arithmetic on a TIMESTAMP other than with datetime() or unixepoch()";

@@ -5,7 +5,7 @@ use anabranch_table::ColumnType;
 use super::conversions::{
     Comparison, convert_compared, convert_condition, create_bit, unify_alternatives,
 };
-use super::postgresql::translate_operation;
+use super::postgresql::{infer_field_arithmetic, translate_operation};
 use super::{Inference, ValueType, select_operands, unite_types};
 use crate::{Expression, ExpressionKind, Operator, Result};
 
@@ -51,7 +51,7 @@ pub(crate) fn create_operation(
             ValueType::TRUTH
         }
         Add | Subtract | Multiply | Divide | Remainder | Negate => {
-            infer_arithmetic(inference, &operands)?
+            infer_arithmetic(inference, operator, &operands)?
         }
         Case { has_base } => infer_case(inference, &mut operands, has_base)?,
         Cast(column_type) => {
@@ -117,7 +117,11 @@ pub(super) fn is_arithmetic(operator: Operator) -> bool {
     matches!(operator, Add | Subtract | Multiply | Divide | Remainder | Negate | Plus)
 }
 
-fn infer_arithmetic(inference: &mut Inference, operands: &[Expression]) -> Result<ValueType> {
+fn infer_arithmetic(
+    inference: &mut Inference,
+    operator: Operator,
+    operands: &[Expression],
+) -> Result<ValueType> {
     inference.check_arithmetic(unite_types(operands))?;
     let list_types = || operands.iter().map(|operand| operand.value_type.to_number());
     for (operand, other_type) in operands.iter().zip(list_types().rev()) {
@@ -129,7 +133,7 @@ fn infer_arithmetic(inference: &mut Inference, operands: &[Expression]) -> Resul
     Ok(if list_types().any(|operand_type| operand_type == ValueType::REAL) {
         ValueType::REAL
     } else if list_types().any(|operand_type| operand_type.is_only(ValueType::ANY_REAL)) {
-        all_types & ValueType::ANY_REAL
+        infer_field_arithmetic(operator, all_types & ValueType::ANY_REAL)?
     } else {
         all_types
     })

@@ -2,6 +2,8 @@
 
 use anabranch_table::{ColumnType, Value};
 
+use crate::{DATE_CAST, LOCAL_TIME_CAST};
+
 bitflags::bitflags! {
     /// The kinds of value that an expression can have besides NULL.
     ///
@@ -19,8 +21,8 @@ bitflags::bitflags! {
         const BLOB = 1 << 3;
         /// A BOOLEAN, which SQLite holds as 0 or 1.
         const BOOLEAN = 1 << 4;
-        /// A TIMESTAMP, which SQLite holds in its canonical spelling.
-        const TIMESTAMP = 1 << 5;
+        /// A TIMESTAMP that is a `date` in PostgreSQL. Every other TIMESTAMP has this bit too.
+        const DATE = 1 << 5;
         /// A JSON document, which SQLite holds as text.
         const JSON = 1 << 6;
         /// A UUID, which SQLite holds in its canonical spelling.
@@ -47,9 +49,30 @@ bitflags::bitflags! {
         const INTERVAL = 1 << 24;
         /// Marks an array of PostgreSQL's catalog whose text is like `1 2`, and whose subscripts start at 0.
         const VECTOR = 1 << 25;
+        /// A TIMESTAMP that is a `timestamp` without a zone in PostgreSQL.
+        const LOCAL_TIME = Self::DATE.bits() | 1 << 26;
+        /// A TIMESTAMP, which SQLite holds in its canonical spelling. The union of two kinds of time is the
+        /// one to which PostgreSQL promotes both.
+        const TIMESTAMP = Self::LOCAL_TIME.bits() | 1 << 27;
+        /// Marks an array whose elements are [`Self::DATE`].
+        const DATE_ELEMENTS = 1 << 28;
+        /// Marks an array whose elements are [`Self::LOCAL_TIME`].
+        const LOCAL_TIME_ELEMENTS = 1 << 29;
+        /// A REAL that `extract` yields or is computed from one, and that is a `numeric` without decimal digits
+        /// in PostgreSQL.
+        const WHOLE_FIELD = 1 << 30;
+        /// Such a REAL with decimal digits, whose number a REAL does not record.
+        const FRACTIONAL_FIELD = 1 << 31;
 
+        /// The markers of the arrays whose text has other elements in PostgreSQL.
+        const ZONELESS_ELEMENTS = Self::DATE_ELEMENTS.bits() | Self::LOCAL_TIME_ELEMENTS.bits();
+        /// The kinds that are computed from `extract`.
+        const ANY_FIELD = Self::WHOLE_FIELD.bits() | Self::FRACTIONAL_FIELD.bits();
         /// The kinds that no column has, and that SQLite holds as their text in PostgreSQL.
-        const EXTENDED = Self::ANY_ARRAY.bits() | Self::INTERVAL.bits() | Self::VECTOR.bits();
+        const EXTENDED = Self::ANY_ARRAY.bits()
+            | Self::ZONELESS_ELEMENTS.bits()
+            | Self::INTERVAL.bits()
+            | Self::VECTOR.bits();
         /// The markers of a value's origin, which are no kinds. An untranslated text has none.
         const MARKERS = Self::JSON_CAST.bits() | Self::JSONB_CAST.bits() | Self::EXTRACTED.bits();
         /// The kinds that are true or false.
@@ -57,7 +80,7 @@ bitflags::bitflags! {
         /// The kinds that SQLite holds as an integer.
         const ANY_INTEGER = Self::INTEGER.bits() | Self::ANY_BOOLEAN.bits();
         /// The kinds that SQLite holds as a floating-point number.
-        const ANY_REAL = Self::REAL.bits() | Self::DECIMAL.bits();
+        const ANY_REAL = Self::REAL.bits() | Self::DECIMAL.bits() | Self::ANY_FIELD.bits();
         /// The kinds that SQLite holds as a number.
         const ANY_NUMBER = Self::ANY_INTEGER.bits() | Self::ANY_REAL.bits();
         /// The kinds that are returned as TEXT.
@@ -68,7 +91,8 @@ bitflags::bitflags! {
             | Self::JSON.bits()
             | Self::UUID.bits();
         /// A number of a kind that is known only at run time.
-        const UNKNOWN_NUMBER = Self::INTEGER.bits() | Self::ANY_REAL.bits() | Self::DYNAMIC.bits();
+        const UNKNOWN_NUMBER =
+            Self::INTEGER.bits() | Self::REAL.bits() | Self::DECIMAL.bits() | Self::DYNAMIC.bits();
         /// Any of SQLite's own values.
         const UNKNOWN = Self::UNKNOWN_NUMBER.bits() | Self::TEXT.bits() | Self::BLOB.bits();
     }
@@ -89,9 +113,50 @@ impl ValueType {
 
     /// Returns the type of an array of `element_type`.
     pub fn from_element_type(element_type: ColumnType) -> Self {
-        Self::from_bits_retain(
-            Self::from(element_type).bits() << Self::ANY_ARRAY.bits().trailing_zeros(),
-        )
+        let bits = Self::from(element_type).bits() << Self::ANY_ARRAY.bits().trailing_zeros();
+        Self::from_bits_retain(bits) & Self::ANY_ARRAY
+    }
+
+    /// Returns the type of a cast to `type_name`, which is a name of `column_type`.
+    pub(crate) fn from_cast_target(type_name: &str, column_type: ColumnType) -> Self {
+        match type_name {
+            DATE_CAST => Self::DATE,
+            LOCAL_TIME_CAST => Self::LOCAL_TIME,
+            _ => column_type.into(),
+        }
+    }
+
+    /// Returns the target of a cast that yields values of this type, if one is known.
+    pub(crate) fn get_cast_target(self) -> Option<&'static str> {
+        match self {
+            Self::DATE => Some(DATE_CAST),
+            Self::LOCAL_TIME => Some(LOCAL_TIME_CAST),
+            _ => self.predict_column_type().map(ColumnType::as_str),
+        }
+    }
+
+    /// Returns the type of an array of values of this type, which are held as `element_type`.
+    pub(crate) fn to_array(self, element_type: ColumnType) -> Self {
+        Self::from_element_type(element_type)
+            | match self {
+                Self::DATE => Self::DATE_ELEMENTS,
+                Self::LOCAL_TIME => Self::LOCAL_TIME_ELEMENTS,
+                _ => Self::empty(),
+            }
+    }
+
+    /// Returns the type of the elements of this array, which are held as `element_type`.
+    pub(crate) fn to_element(self, element_type: ColumnType) -> Self {
+        match self & Self::ZONELESS_ELEMENTS {
+            Self::DATE_ELEMENTS => Self::DATE,
+            Self::LOCAL_TIME_ELEMENTS => Self::LOCAL_TIME,
+            _ => element_type.into(),
+        }
+    }
+
+    /// Returns whether all values are of one of the kinds of TIMESTAMP.
+    pub(crate) fn is_timestamp(self) -> bool {
+        matches!(self, Self::DATE | Self::LOCAL_TIME | Self::TIMESTAMP)
     }
 
     /// Returns the type of the elements, if all values are arrays that have one.
@@ -99,7 +164,7 @@ impl ValueType {
         let elements = Self::from_bits_retain(
             (self & Self::ANY_ARRAY).bits() >> Self::ANY_ARRAY.bits().trailing_zeros(),
         );
-        elements.get_column_type().filter(|_| self.is_only(Self::ANY_ARRAY | Self::VECTOR))
+        elements.get_column_type().filter(|_| self.is_only(Self::EXTENDED - Self::INTERVAL))
     }
 
     /// Returns whether there are values other than NULL, and all of them are of `kinds`.

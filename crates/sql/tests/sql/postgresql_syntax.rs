@@ -246,3 +246,15 @@ fn intervals_work_in_migrations_and_views_but_are_no_results() {
     let error = database.migrate("DELETE FROM d WHERE id = ANY('{1}')").unwrap_err().to_string();
     assert!(error.contains("= ANY, unnest() or LATERAL"), "{error}");
 }
+
+#[test]
+fn dates_and_extracted_fields_keep_their_text_in_migrations_and_views() {
+    let mut database = create_documents();
+    let text = "extract(year FROM at) || ' ' || at::date";
+    let expected = database.query(&format!("SELECT {text} FROM d ORDER BY id"));
+    assert_eq!(expected, "2026 2026-03-01; 2026 2026-03-02");
+    let view = "CREATE VIEW v AS SELECT id, extract(year FROM at) AS year, at::date AS day FROM d";
+    database.migrate(&format!("UPDATE d SET t = {text}; {view}")).unwrap();
+    assert_eq!(database.query("SELECT t FROM d ORDER BY id"), expected);
+    assert_eq!(database.query("SELECT year || ' ' || day FROM v ORDER BY id"), expected);
+}

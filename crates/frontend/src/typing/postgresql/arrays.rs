@@ -4,7 +4,7 @@
 
 use anabranch_table::ColumnType;
 
-use super::extended::{convert_extended, refuse_extended};
+use super::extended::{convert_extended, refuse_extended, refuse_zoneless_elements};
 use super::json::use_extracted_text;
 use super::{apply_function, enclose_text, join_rows, join_values};
 use crate::limits::check_limit;
@@ -29,16 +29,21 @@ pub(super) fn format_array_type(element_type: ColumnType) -> String {
     format!("{element_type}{ARRAY_SUFFIX}")
 }
 
-/// Returns the element type of `array`, after giving a literal or a parameter elements of `default_type`.
+/// Returns the target of a cast that yields `value_type`, if that is an array.
+pub(super) fn find_array_target(value_type: ValueType) -> Option<String> {
+    let name = value_type.to_element(value_type.get_element_type()?).get_cast_target()?;
+    Some(format!("{name}{ARRAY_SUFFIX}"))
+}
+
+/// Returns the element type of `array`, after casting the elements of a literal or a parameter to `default_target`.
 fn require_array(
     inference: &mut Inference,
     array: &mut Expression,
-    default_type: Option<ColumnType>,
+    default_target: Option<&str>,
 ) -> Result<ColumnType> {
-    if let Some(element_type) =
-        default_type.filter(|_| is_untyped(array) || array.value_type.is_empty())
+    if let Some(name) = default_target.filter(|_| is_untyped(array) || array.value_type.is_empty())
     {
-        convert_extended(inference, array, &format_array_type(element_type))?;
+        convert_extended(inference, array, &format!("{name}{ARRAY_SUFFIX}"))?;
     }
     array.value_type.get_element_type().ok_or_else(|| {
         StatementError::Invalid(
@@ -56,8 +61,8 @@ pub(crate) fn create_arrays_item(
     let (mut arguments, mut types) = (Vec::new(), Vec::new());
     for mut array in arrays {
         let element_type = require_array(inference, &mut array, None)?;
+        types.push(array.value_type.to_element(element_type));
         arguments.extend([array, Expression::from_text(element_type.as_str())]);
-        types.push(element_type.into());
     }
     let argument = Expression::from_call(PACK_FUNCTION, arguments, ValueType::BLOB);
     create_computed_item(ARRAYS_TABLE, argument, types, has_ordinality)
@@ -94,7 +99,8 @@ fn create_computed_item(
 /// Returns `column` of such an item with the affinity of its type, so that it converts the text beside it.
 pub(crate) fn add_affinity(column: Expression) -> Expression {
     let value_type = column.value_type;
-    match value_type.get_column_type().filter(|it| ValueType::from(*it) == value_type) {
+    let is_exact = |it: &ColumnType| ValueType::from(*it) == value_type || *it == ColumnType::Real;
+    match value_type.get_column_type().filter(is_exact) {
         Some(column_type @ (ColumnType::Integer | ColumnType::Real | ColumnType::Text)) => {
             Expression::new(
                 ExpressionKind::Operation(Operator::Cast(column_type)),
@@ -114,13 +120,16 @@ fn aggregate_rows(mut select: Select, text: Expression) -> Expression {
     Expression::new(kind, Vec::new(), ValueType::TEXT)
 }
 
-/// Returns the type of an array whose elements are `values`. Parameters without a type are text.
-fn infer_element_type(inference: &mut Inference, values: &mut [Expression]) -> Result<ColumnType> {
+/// Returns the type of the elements `values`, and that of their array. Parameters without a type are text.
+fn infer_element_type(
+    inference: &mut Inference,
+    values: &mut [Expression],
+) -> Result<(ColumnType, ValueType)> {
     refuse_extended("an element that is", &*values)?;
     values.iter_mut().for_each(use_extracted_text);
     let value_type = unify_alternatives(inference, values.iter_mut().collect())?;
     if let Some(element_type) = (value_type - ValueType::DYNAMIC).predict_column_type() {
-        return Ok(element_type);
+        return Ok((element_type, value_type.to_array(element_type)));
     }
     if !values.iter().all(|value| is_untyped(value) || value.value_type.is_empty()) {
         return Err(StatementError::Invalid(
@@ -128,7 +137,7 @@ fn infer_element_type(inference: &mut Inference, values: &mut [Expression]) -> R
         ));
     }
     values.iter().for_each(|value| inference.expect_type(value, ColumnType::Text));
-    Ok(ColumnType::Text)
+    Ok((ColumnType::Text, ValueType::from_element_type(ColumnType::Text)))
 }
 
 fn has_subquery(value: &Expression) -> bool {
@@ -141,8 +150,8 @@ fn format_element(mut value: Expression, element_type: ColumnType) -> Expression
     value
 }
 
-fn enclose_elements(elements: Expression, element_type: ColumnType) -> Expression {
-    enclose_text("{", elements, "}", ValueType::from_element_type(element_type))
+fn enclose_elements(elements: Expression, array_type: ValueType) -> Expression {
+    enclose_text("{", elements, "}", array_type)
 }
 
 /// See [`super::translate_call`].
@@ -157,12 +166,12 @@ pub(super) fn translate_array_call(
             arguments.remove(0)
         }
         (ARRAY_CONSTRUCTOR, values) => {
-            let element_type = infer_element_type(inference, values)?;
+            let (element_type, array_type) = infer_element_type(inference, values)?;
             let elements = arguments.drain(..).map(|value| format_element(value, element_type));
-            enclose_elements(join_values(elements.collect()), element_type)
+            enclose_elements(join_values(elements.collect()), array_type)
         }
         ("array_agg", values @ [_]) => {
-            let element_type = infer_element_type(inference, values)?;
+            let (element_type, array_type) = infer_element_type(inference, values)?;
             if call.is_distinct && element_type == ColumnType::Json {
                 return Err(StatementError::Unsupported("array_agg(DISTINCT ...) of JSON".into()));
             }
@@ -183,7 +192,7 @@ pub(super) fn translate_array_call(
             }
             enclose_elements(
                 join_rows(call, format_element(arguments.remove(0), element_type)),
-                element_type,
+                array_type,
             )
         }
         (ARRAY_QUERY_FUNCTION, [Expression { kind: ExpressionKind::Subquery(_, query), .. }])
@@ -191,21 +200,21 @@ pub(super) fn translate_array_call(
         {
             let select = Select::from_subquery(std::mem::take(query));
             let mut value = [select.results[0].expression.clone()];
-            let element_type = infer_element_type(inference, &mut value)?;
+            let (element_type, array_type) = infer_element_type(inference, &mut value)?;
             let [value] = value;
             let mut elements = aggregate_rows(select, format_element(value, element_type));
             apply_function(&mut elements, "coalesce", [Expression::from_text("")], ValueType::TEXT);
-            enclose_elements(elements, element_type)
+            enclose_elements(elements, array_type)
         }
         (ANY_FUNCTION, [value, array]) => {
             use_extracted_text(value);
             let value_type = value.value_type - ValueType::DYNAMIC;
-            let default_type = if is_untyped(value) {
-                Some(ColumnType::Text)
+            let default_target = if is_untyped(value) {
+                Some(ColumnType::Text.as_str())
             } else {
-                value_type.predict_column_type()
+                value_type.get_cast_target()
             };
-            require_array(inference, array, default_type)?;
+            require_array(inference, array, default_target)?;
             // A comparison with the elements of NULL is NULL.
             let array_type = array.value_type;
             apply_function(array, "coalesce", [Expression::from_text("{NULL}")], array_type);
@@ -223,23 +232,22 @@ pub(super) fn translate_array_call(
         }
         (SUBSCRIPT_FUNCTION, [array, subscript]) => {
             let element_type = require_array(inference, array, None)?;
+            let value_type = array.value_type.to_element(element_type);
             inference.expect_type(subscript, ColumnType::Integer);
             arguments.push(Expression::from_text(element_type.as_str()));
-            Expression::from_call(
-                ARRAY_ELEMENT_FUNCTION,
-                std::mem::take(arguments),
-                element_type.into(),
-            )
+            Expression::from_call(ARRAY_ELEMENT_FUNCTION, std::mem::take(arguments), value_type)
         }
         (name @ ("array_length" | SUBSCRIPTS_FUNCTION), [array, other])
         | (name @ "array_to_string", [array, other]) => {
-            require_array(inference, array, Some(ColumnType::Text))?;
+            require_array(inference, array, Some(ColumnType::Text.as_str()))?;
             let (other_type, value_type) = match name {
                 "array_length" => (ColumnType::Integer, ValueType::INTEGER),
                 SUBSCRIPTS_FUNCTION => {
                     (ColumnType::Integer, ValueType::from_element_type(ColumnType::Integer))
                 }
-                _ => (ColumnType::Text, ValueType::TEXT),
+                _ => {
+                    refuse_zoneless_elements(array).map(|()| (ColumnType::Text, ValueType::TEXT))?
+                }
             };
             inference.expect_type(other, other_type);
             Expression::from_call(name, std::mem::take(arguments), value_type)

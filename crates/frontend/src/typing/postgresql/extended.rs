@@ -33,14 +33,29 @@ pub(in crate::typing) fn refuse_extended<'e>(
     }
 }
 
+/// Fails if `array` is held with other elements than its text has in PostgreSQL.
+pub(super) fn refuse_zoneless_elements(array: &Expression) -> Result<()> {
+    if !array.value_type.intersects(ValueType::ZONELESS_ELEMENTS) {
+        return Ok(());
+    }
+    let message = "the text of an array of dates or of times without a zone is not supported; cast its elements with ::text";
+    Err(StatementError::Invalid(message.into()))
+}
+
 /// Casts `value` to `target`, which is [`INTERVAL_TYPE`] or the name of a type with [`ARRAY_SUFFIX`].
 pub(super) fn convert_extended(
     inference: &mut Inference,
     value: &mut Expression,
     target: &str,
 ) -> Result<()> {
-    let element_type = target.strip_suffix(ARRAY_SUFFIX).and_then(ColumnType::from_sql_name);
-    let value_type = element_type.map_or(ValueType::INTERVAL, ValueType::from_element_type);
+    let element_name = target.strip_suffix(ARRAY_SUFFIX).unwrap_or_default();
+    let element_type = ColumnType::from_sql_name(element_name);
+    let value_type = element_type.map_or(ValueType::INTERVAL, |it| {
+        ValueType::from_cast_target(element_name, it).to_array(it)
+    });
+    if element_type == Some(ColumnType::Text) {
+        refuse_zoneless_elements(value)?;
+    }
     super::json::use_extracted_text(value);
     let sources = if element_type.is_some() { ValueType::ANY_ARRAY } else { ValueType::INTERVAL };
     if !value.value_type.is_empty() && !value.value_type.intersects(sources | ValueType::TEXT) {
@@ -67,8 +82,7 @@ pub(in crate::typing) fn unify_extended(
     else {
         return Ok(());
     };
-    let target =
-        value_type.get_element_type().map_or(INTERVAL_TYPE.to_owned(), arrays::format_array_type);
+    let target = arrays::find_array_target(value_type).unwrap_or(INTERVAL_TYPE.into());
     for value in
         values.iter_mut().filter(|it| !it.value_type.is_empty() && it.value_type != value_type)
     {

@@ -28,10 +28,8 @@ fn format_json(inference: &mut Inference, mut value: Expression) -> Expression {
     if is_untyped(&value) {
         inference.expect_type(&value, ColumnType::Text);
     }
-    let type_name = match value.value_type.get_element_type() {
-        Some(element_type) => arrays::format_array_type(element_type),
-        None => value.value_type.predict_column_type().map_or("", ColumnType::as_str).to_owned(),
-    };
+    let type_name = arrays::find_array_target(value.value_type)
+        .unwrap_or_else(|| value.value_type.get_cast_target().unwrap_or_default().into());
     apply_function(
         &mut value,
         TO_JSON_FUNCTION,
@@ -86,6 +84,7 @@ pub(super) fn translate_json_function(
             let (mut members, mut values) = (Vec::new(), arguments.drain(..));
             while let Some((mut key, value)) = values.next().zip(values.next()) {
                 inference.expect_type(&key, ColumnType::Text);
+                super::casts::format_implicit_text(&mut key)?;
                 apply_function(
                     &mut key,
                     TO_JSON_FUNCTION,

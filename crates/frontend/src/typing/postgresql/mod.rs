@@ -15,7 +15,7 @@ pub(crate) use arrays::{
     ANY_FUNCTION, ARRAY_QUERY_FUNCTION, SUBSCRIPTS_FUNCTION, add_affinity, create_arrays_item,
     create_lateral_item,
 };
-pub(super) use casts::{check_compared_casts, translate_cast};
+pub(super) use casts::{check_compared_casts, translate_cast, unify_time_literals};
 pub(super) use extended::{refuse_extended, unify_extended};
 pub(super) use json::{
     check_json_condition, compare_json_values, convert_extracted_values, translate_json_call,
@@ -24,7 +24,8 @@ pub(crate) use json::{
     collate_json_values, convert_json_key, convert_json_position, convert_json_results,
 };
 pub(crate) use json_functions::JSON_OPERATORS;
-pub(crate) use times::INTERVAL_TYPE;
+pub(super) use times::infer_field_arithmetic;
+pub(crate) use times::{EXTRACT_FUNCTION, INTERVAL_TYPE};
 
 use super::{Inference, ValueType, convert_condition};
 use crate::{
@@ -73,6 +74,11 @@ pub(super) fn translate_operation(
         && let Some(node) = json::translate_json_operation(inference, *operator, operands)?
     {
         return Ok(Some(node));
+    }
+    if inference.role.is_translated()
+        && matches!(operator, Operator::Concatenate | Operator::Cast(ColumnType::Text))
+    {
+        operands.iter_mut().try_for_each(casts::format_implicit_text)?;
     }
     if *operator == Operator::Concatenate {
         return casts::translate_bytea_concatenation(inference, operands);
@@ -129,6 +135,10 @@ pub(super) fn translate_call(
                 return Err(StatementError::Unsupported(format!("{name}() of JSON")));
             }
             refuse_extended(&format!("{name}() of"), &*values)?;
+            casts::promote_integers(values);
+        }
+        ("concat" | "concat_ws", values) if !values.iter().any(extended::is_extended) => {
+            values.iter_mut().try_for_each(casts::format_implicit_text)?;
         }
         (CAST_FUNCTION, [_, target]) if target.get_text() == Some(ColumnType::Text.as_str()) => {}
         ("coalesce" | "first_value" | "lag" | "last_value" | "lead", _) => {}

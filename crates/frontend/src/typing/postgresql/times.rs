@@ -7,11 +7,14 @@ use super::extended::{convert_extended, create_extended_error};
 use crate::typing::conversions::is_untyped;
 use crate::typing::{Inference, ValueType, create_call};
 use crate::{
-    CAST_FUNCTION, CLOCK_FUNCTION, Call, DATE_CAST, Expression, INTERVAL_AGGREGATE_FUNCTION,
+    CAST_FUNCTION, CLOCK_FUNCTION, Call, Expression, INTERVAL_AGGREGATE_FUNCTION,
     INTERVAL_KEY_FUNCTION, Operator, Result, StatementError, TIME_ARITHMETIC_FUNCTION,
 };
 
 pub(crate) const INTERVAL_TYPE: &str = "INTERVAL";
+
+/// The parser's call for `extract(field FROM value)`. Unlike `date_part`, it is a `numeric` in PostgreSQL.
+pub(crate) const EXTRACT_FUNCTION: &str = "extract";
 
 const TIME_TYPES: ValueType = ValueType::TIMESTAMP.union(ValueType::DATE_TEXT);
 
@@ -22,7 +25,7 @@ pub(super) fn apply_interval_key(value: &mut Expression) {
 
 /// Casts `value` to a TIMESTAMP, unless it is one.
 fn convert_time(inference: &mut Inference, value: &mut Expression) -> Result<()> {
-    if value.value_type != ValueType::TIMESTAMP {
+    if !value.value_type.is_timestamp() {
         let arguments =
             vec![std::mem::take(value), Expression::from_text(ColumnType::Timestamp.as_str())];
         let call = Call { name: CAST_FUNCTION.into(), ..Call::default() };
@@ -41,9 +44,8 @@ pub(super) fn translate_time_arithmetic(
     use Operator::{Add, Divide, Multiply, Negate, Subtract};
     let is_interval = |value: &Expression| value.value_type == ValueType::INTERVAL;
     let is_time = |value: &Expression| value.value_type.is_only(TIME_TYPES);
-    let is_timestamp = |value: &Expression| value.value_type == ValueType::TIMESTAMP;
     if !matches!(operator, Add | Subtract | Multiply | Divide | Negate)
-        || !operands.iter().any(|it| is_interval(it) || is_timestamp(it))
+        || !operands.iter().any(|it| is_interval(it) || it.value_type.is_timestamp())
     {
         return Ok(None);
     }
@@ -63,10 +65,8 @@ pub(super) fn translate_time_arithmetic(
         (Subtract, [left, right])
             if [&*left, right].iter().all(|it| is_time(it) || is_open(it)) =>
         {
-            let is_date = |it: &Expression| {
-                it.value_type == ValueType::DATE_TEXT
-                    || super::casts::get_cast_target(it) == Some(DATE_CAST)
-            };
+            let is_date =
+                |it: &Expression| it.value_type.is_only(ValueType::DATE | ValueType::DATE_TEXT);
             if [&*left, right].iter().all(|it| is_date(it) || is_open(it)) {
                 let subject = "the difference of two dates, unlike that of two timestamps,";
                 return Err(StatementError::Unsupported(subject.into()));
@@ -82,7 +82,7 @@ pub(super) fn translate_time_arithmetic(
             convert_interval(inference, right)?;
             (
                 if operator == Add { "time + interval" } else { "time - interval" },
-                ValueType::TIMESTAMP,
+                left.value_type | ValueType::LOCAL_TIME,
             )
         }
         (Add | Subtract, both) if both.iter().all(|it| is_interval(it) || is_open(it)) => {
@@ -115,6 +115,31 @@ fn convert_interval(inference: &mut Inference, value: &mut Expression) -> Result
     }
 }
 
+/// Returns the type that `extract` has for `field`.
+fn get_field_type(field: &Expression) -> ValueType {
+    match field.get_text().unwrap_or_default().to_ascii_lowercase().trim_end_matches('s') {
+        "epoch" | "millisecond" | "second" => ValueType::FRACTIONAL_FIELD,
+        _ => ValueType::WHOLE_FIELD,
+    }
+}
+
+/// Returns the type of `operator`, for which `value_type` is the union of the operands' REAL kinds.
+pub(in crate::typing) fn infer_field_arithmetic(
+    operator: Operator,
+    value_type: ValueType,
+) -> Result<ValueType> {
+    let has_fraction =
+        value_type.intersects(ValueType::ANY_FIELD) && value_type != ValueType::WHOLE_FIELD;
+    match operator {
+        // SQLite would make the operands integers.
+        Operator::Remainder if has_fraction => Err(StatementError::Invalid(
+            "% on a fraction that extract() yields is not supported; cast it with ::bigint".into(),
+        )),
+        Operator::Divide if value_type == ValueType::WHOLE_FIELD => Ok(ValueType::FRACTIONAL_FIELD),
+        _ => Ok(value_type),
+    }
+}
+
 /// See [`super::translate_call`].
 pub(super) fn translate_time_call(
     inference: &mut Inference,
@@ -143,20 +168,28 @@ pub(super) fn translate_time_call(
                     "a time zone other than the literal 'UTC'".into(),
                 ));
             }
-            return convert_time(inference, time).map(|()| arguments.pop());
+            convert_time(inference, time)?;
+            time.value_type = match time.value_type {
+                ValueType::LOCAL_TIME => ValueType::TIMESTAMP,
+                _ => ValueType::LOCAL_TIME,
+            };
+            return Ok(arguments.pop());
         }
-        ("date_part", [field, value]) if value.value_type == ValueType::INTERVAL => {
+        (name @ ("date_part" | EXTRACT_FUNCTION), [field, value]) => {
             inference.expect_type(field, ColumnType::Text);
-            (crate::INTERVAL_PART_FUNCTION, ValueType::REAL)
+            let value_type =
+                if name == EXTRACT_FUNCTION { get_field_type(field) } else { ValueType::REAL };
+            if value.value_type == ValueType::INTERVAL {
+                (crate::INTERVAL_PART_FUNCTION, value_type)
+            } else {
+                convert_time(inference, value).map(|()| ("date_part", value_type))?
+            }
         }
-        (name @ ("date_part" | "date_trunc"), [field, time]) => {
+        ("date_trunc", [field, time]) => {
             inference.expect_type(field, ColumnType::Text);
             convert_time(inference, time)?;
-            if name == "date_part" {
-                ("date_part", ValueType::REAL)
-            } else {
-                ("date_trunc", ValueType::TIMESTAMP)
-            }
+            let is_local = time.value_type == ValueType::LOCAL_TIME;
+            ("date_trunc", if is_local { ValueType::LOCAL_TIME } else { ValueType::TIMESTAMP })
         }
         (name @ ("avg" | "max" | "min" | "sum"), [value])
             if value.value_type == ValueType::INTERVAL =>

@@ -1,8 +1,8 @@
 //! The functions that build and search JSON values.
 
 use anabranch_frontend::{
-    ARRAY_SUFFIX, JSON_CONTAINS_FUNCTION, JSON_HAS_KEYS_FUNCTION, JSON_KEY_TYPE,
-    JSON_PATH_FUNCTION, JSON_SUBSCRIPT_FUNCTION, JSON_TYPE_FUNCTION,
+    ARRAY_SUFFIX, DATE_CAST, JSON_CONTAINS_FUNCTION, JSON_HAS_KEYS_FUNCTION, JSON_KEY_TYPE,
+    JSON_PATH_FUNCTION, JSON_SUBSCRIPT_FUNCTION, JSON_TYPE_FUNCTION, LOCAL_TIME_CAST,
 };
 use anabranch_table::{ColumnType, Value};
 use itertools::Itertools;
@@ -55,28 +55,34 @@ pub(super) fn convert_to_json(call: &Call<'_>) -> Result<Value, SqlError> {
         (Value::Null, _) if type_name == JSON_KEY_TYPE => {
             return Err(SqlError::Evaluation("the key of a JSON object cannot be NULL".into()));
         }
-        _ if type_name == JSON_KEY_TYPE => format_json(&value.to_string().into()) + ":",
+        _ if type_name == JSON_KEY_TYPE => format_json(&value.to_string().into(), "") + ":",
         (Value::Text(_), Some(element_type)) => {
-            format!(
-                "[{}]",
-                parse_array(&value)?.parse_values(element_type)?.iter().map(format_json).join(",")
-            )
+            let elements = parse_array(&value)?.parse_values(element_type)?;
+            format!("[{}]", elements.iter().map(|it| format_json(it, element_type)).join(","))
         }
         _ => match ColumnType::from_sql_name(type_name).filter(|it| *it != ColumnType::Real) {
-            Some(column_type) => format_json(&column_type.coerce(value)?),
-            None => format_json(&value),
+            Some(column_type) => format_json(&column_type.coerce(value)?, type_name),
+            None => format_json(&value, type_name),
         },
     }))
 }
 
-fn format_json(value: &Value) -> String {
+/// Returns the JSON of `value`, which a cast to `type_name` yields.
+fn format_json(value: &Value, type_name: &str) -> String {
     let text = match value {
         Value::Null => return "null".into(),
         Value::Boolean(boolean) => return boolean.to_string(),
         Value::Integer(_) | Value::Json(_) => return value.to_string(),
         Value::Real(real) if real.is_finite() => return format_real(*real),
         Value::Real(real) => format_real(*real),
-        Value::Timestamp(_) => format_time(&value.to_string()).replace(' ', "T") + "+00:00",
+        Value::Timestamp(_) => {
+            let time = format_time(&value.to_string());
+            match type_name {
+                DATE_CAST => time.split(' ').next().unwrap_or_default().to_owned(),
+                LOCAL_TIME_CAST => time.replace(' ', "T"),
+                _ => time.replace(' ', "T") + "+00:00",
+            }
+        }
         Value::Blob(bytes) => format!("\\x{}", hex::encode(bytes)),
         Value::Text(_) | Value::Uuid(_) => value.to_string(),
     };

@@ -7,10 +7,6 @@ inferred the causes from them.
 
 ## How it showed
 
-| History in `model/tokens/open_bugs` | Failure |
-|---|---|
-| `concurrent_cascades_cannot_be_reverted` | Two clones update a row and then delete it by different cascades. None of the four commits can be reverted |
-
 | Seed of the command model | Failure |
 |---|---|
 | 1443, 1731 | A branch merge leaves out a write of a version that was retired by force. Until that merge is pushed, a new child of the written row has a false conflict that only `theirs` wins, and `migrate abort` moves its commit to a branch |
@@ -28,8 +24,6 @@ The last four follow from the rules, which apply to each schema version separate
 conflict or what a choice discards. Every discarded write is listed in both runs. The model reports a difference of rows without a difference of
 the listings as another kind of failure, which no seed has.
 
-The reverts follow from rule 4. Each delete is the only one that had one of the updates, so neither can go first. The hint names `sql`.
-
 A graft records the writes of the commit that it replaces, and every descendant counts as having had them. A commit that follows the merge never had them.
 
 ## Fix
@@ -46,4 +40,4 @@ None.
 
 ## Tests
 
-`edits_that_meet_open_bugs_still_fail`, `commands_that_meet_open_bugs_still_fail` and `an_undone_move_still_depends_on_an_unrelated_migration`.
+`commands_that_meet_open_bugs_still_fail` and `an_undone_move_still_depends_on_an_unrelated_migration`.

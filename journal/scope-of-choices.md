@@ -51,6 +51,12 @@ A moved `KEEP` row can keep a side from winning, so the merge starts again witho
 The clone started again after any refusal, and forgot that it had. Each `resolve` therefore listed other conflicts than the next one found (command seed 1855). It now first checks that the side wins
 without moves, which costs one more resolution after a refusal, and the stopped merge records the restart.
 
+## Commits that block each other's revert
+
+Two clones each update a row and then delete it. Each delete is the only one that had one of the updates, so reverting any of the four commits violates rule 4.
+Discarding the uncovered update implicitly would lose a write that the user has not named. `revert` therefore takes several commits and undoes them in one, which the engine already did for the parts of a commit.
+The token model uses that only when two deletes of one row remain.
+
 ## The bounds in the models
 
 Each model derives from its own ledger what may lose, and not from the reported conflicts.

@@ -331,8 +331,14 @@ impl Repository {
 
     /// Like [`Self::revert`], and also lists the writes that it skips because they are not in effect.
     pub fn revert_with_report(&self, revision: &str) -> Result<revisions::RevertReport> {
-        self.storage
-            .check_fetches(|| revisions::revert_commit(&self.storage, &self.connections, revision))
+        self.revert_commits(&[revision])
+    }
+
+    /// Like [`Self::revert_with_report`], with one commit that undoes all of `revisions`. They may depend on each other.
+    pub fn revert_commits(&self, revisions: &[&str]) -> Result<revisions::RevertReport> {
+        self.storage.check_fetches(|| {
+            revisions::revert_commits(&self.storage, &self.connections, revisions)
+        })
     }
 
     /// Merges the commits of `revision` into the current branch. They may have been written at

@@ -40,7 +40,7 @@ pub(crate) use related_databases::require_related_database;
 pub use reset::ResetMode;
 pub(crate) use reset::reset_branch;
 pub use revert::RevertReport;
-pub(crate) use revert::revert_commit;
+pub(crate) use revert::revert_commits;
 pub(crate) use rewrite::{CommitRewriter, record_reads, set_uncommitted_changes};
 pub use row_history::RowRevision;
 pub(crate) use row_history::read_row_history;

@@ -467,6 +467,6 @@ fn revert_commit(
     connections: &ConnectionCache,
     arguments: &Arguments,
 ) -> Result<Value> {
-    let report = revisions::revert_commit(storage, connections, arguments.require_text(0)?)?;
+    let report = revisions::revert_commits(storage, connections, &[arguments.require_text(0)?])?;
     Ok(convert_commit(report.commit))
 }

@@ -314,3 +314,42 @@ fn update_that_depends_on_a_losing_swap_loses_without_the_earlier_insert_of_its_
         remote SELECT * FROM issues => 1|old, 2|old, 3|inserted";
     run_scenario(SCHEMA, ROWS, script);
 }
+
+#[test]
+fn commits_that_depend_on_each_other_are_reverted_together() {
+    let remote = Remote::start(&[SCHEMA], ROWS);
+    let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+    let commits = [&first, &second].map(|clone| {
+        let sql =
+            format!("UPDATE issues SET title = '{}' WHERE id = 1", clone.get_directory().display());
+        [clone.commit_sql(&sql), clone.commit_sql("DELETE FROM issues WHERE id = 1")]
+    });
+    assert_converged(&remote, &[&first, &second]);
+    let ids = commits.as_flattened().iter().map(ToString::to_string).collect_vec();
+    ids.iter().for_each(|id| assert_fails(first.revert(id), ErrorCode::Conflict));
+    // Without both deletes, the two titles would conflict.
+    assert_fails(first.revert_commits(&[&ids[1], &ids[3]]), ErrorCode::Conflict);
+
+    let report = first.revert_commits(&[&ids[0], &ids[1], &ids[2], &ids[3], &ids[0]]).unwrap();
+    assert_converged(&remote, &[&first, &second]);
+    assert_eq!(
+        second.query("SELECT title, comments.id FROM issues JOIN comments ON issue = issues.id"),
+        "old|7"
+    );
+    second.revert(&report.commit.unwrap().to_string()).unwrap();
+    assert_converged(&remote, &[&second, &first]);
+    assert_eq!(first.query("SELECT id FROM issues"), "2");
+}
+
+#[test]
+fn two_reverts_of_one_commit_are_not_reverted_together() {
+    let remote = Remote::start(&[SCHEMA], ROWS);
+    let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+    let commit = first.commit_sql(OURS).to_string();
+    assert_converged(&remote, &[&first, &second]);
+    let reverts = [&first, &second].map(|it| it.revert(&commit).unwrap().unwrap().to_string());
+    assert_converged(&remote, &[&first, &second]);
+    assert_fails(first.revert_commits(&[&reverts[0], &reverts[1]]), ErrorCode::Usage);
+    assert_eq!(first.revert_commits(&[&commit, &reverts[0]]).unwrap().commit, None);
+    assert_eq!(first.query("SELECT title FROM issues"), "old, old");
+}

@@ -39,7 +39,7 @@ impl Commit {
 
 impl History {
     /// Returns the amendments with which a commit that descends from all of `branch` undoes `parts`:
-    /// one user's commit, after its stashed changes. The report has only [`WriteReport::skipped`],
+    /// users' commits, each after its stashed changes. The report has only [`WriteReport::skipped`],
     /// because the amendments name the other writes.
     pub fn create_revert(
         &self,

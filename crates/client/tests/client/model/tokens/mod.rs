@@ -21,9 +21,9 @@ use self::steps::{Step, format_steps, parse_steps};
 use super::Counts;
 use super::seeds::{describe_failure, get_failure_kind, list_seeds, run_seeds, run_with_timeout};
 
-/// Has a minimized history for each open bug. Its first line is `# ` and the kind of the failure.
-const OPEN_BUGS_DIRECTORY: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/client/model/tokens/open_bugs");
+/// Has a minimized history for each fixed bug. Its first line is `# ` and the kind of the failure.
+const FIXED_BUGS_DIRECTORY: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/client/model/tokens/fixed_bugs");
 
 fn run_steps(steps: &[Step]) -> Result<Counts, String> {
     let mut steps = Vec::from(steps).into_iter();
@@ -70,24 +70,8 @@ fn random_edits_stay_on_their_rows_and_references_on_their_parents() {
 }
 
 #[test]
-fn edits_that_meet_open_bugs_still_fail() {
-    let mut changed = Vec::new();
-    for entry in std::fs::read_dir(OPEN_BUGS_DIRECTORY).unwrap() {
-        let path = entry.unwrap().path();
-        let text = std::fs::read_to_string(&path).unwrap();
-        let result = run_steps(&parse_steps(&text));
-        let actual = result.as_ref().map_or_else(|it| get_failure_kind(it), |_| "no failure");
-        if !text.starts_with(&format!("# {actual}\n")) {
-            changed.push(format!("{} now has {actual}", path.display()));
-        }
-    }
-    assert!(changed.is_empty(), "update or remove these histories: {changed:#?}");
-}
-
-#[test]
 fn edits_that_met_fixed_bugs_pass() {
-    for entry in std::fs::read_dir(OPEN_BUGS_DIRECTORY.replace("open_bugs", "fixed_bugs")).unwrap()
-    {
+    for entry in std::fs::read_dir(FIXED_BUGS_DIRECTORY).unwrap() {
         let path = entry.unwrap().path();
         let steps = parse_steps(&std::fs::read_to_string(&path).unwrap());
         run_steps(&steps).unwrap_or_else(|failure| panic!("{}: {failure}", path.display()));

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::super::Counts;
 use super::decisions::{Batch, BranchState, create_revert, find_listed_changes, format_listing};
 use super::edits::{describe_write, format_edit};
-use super::ledger::{Action, Change, Effect, EventId, EventSet, Ledger, Status};
+use super::ledger::{Action, Change, Decision, Effect, EventId, EventSet, Ledger, Status};
 use super::merges::Source;
 use super::properties::check_rows;
 use super::schema::*;
@@ -151,7 +151,7 @@ impl Runner {
                 let (target, revert_id) =
                     (self.events_by_step.get(&step_id), self.ledger.events.len());
                 if let Some(&target) = target
-                    && self.revert_commit(target)?
+                    && self.revert_commits(&[target])?
                 {
                     self.events_by_step.insert(id, revert_id);
                 }
@@ -302,25 +302,37 @@ impl Runner {
         Ok(())
     }
 
-    /// Reverts the commit that has the event `target`, and returns whether that made a commit.
-    fn revert_commit(&mut self, target: EventId) -> Result<bool, String> {
+    /// Reverts the commits that have the events `targets` together, and returns whether that made a commit.
+    fn revert_commits(&mut self, targets: &[EventId]) -> Result<bool, String> {
         let known = self.get_user().current.events.clone();
-        let Some(index) = self.ledger.events[target].commit.filter(|_| known.contains(&target))
-        else {
+        let targets = targets.iter().filter(|id| known.contains(id));
+        let indexes =
+            targets.filter_map(|&id| self.ledger.events[id].commit).unique().collect_vec();
+        if indexes.is_empty() {
             return Ok(false);
-        };
-        let revision = self.commits[index].commit_ids[0].to_string();
-        let report = match self.run_refusable(|clone| clone.revert_with_report(&revision))? {
+        }
+        let revisions =
+            indexes.iter().map(|&it| self.commits[it].commit_ids[0].to_string()).collect_vec();
+        let revisions = revisions.iter().map(String::as_str).collect_vec();
+        let report = match self.run_refusable(|clone| clone.revert_commits(&revisions))? {
             Ok(report) => report,
             Err(error) => {
-                self.log("refused revert", format_args!("of commit {index}: {error}"));
+                self.log("refused revert", format_args!("of commits {indexes:?}: {error}"));
                 return Ok(false);
             }
         };
-        self.log("revert", format_args!("of commit {index}{}", format_listing(&report.writes)));
+        self.log(
+            "revert",
+            format_args!("of commits {indexes:?}{}", format_listing(&report.writes)),
+        );
         let skipped = &report.writes.skipped;
         let skipped = find_listed_changes(&self.ledger, skipped, &self.commits, &Batch::default());
-        let revert = create_revert(&self.ledger, &self.commits[index], &known, &skipped)?;
+        let mut revert = Decision::default();
+        for &index in &indexes {
+            let part = create_revert(&self.ledger, &self.commits[index], &known, &skipped)?;
+            revert.discarded.extend(part.discarded);
+            revert.kept.extend(part.kept);
+        }
         let id = self.add_event(Action::Revert(revert));
         self.check_user()?;
         match report.commit {
@@ -433,13 +445,23 @@ impl Runner {
                     && matches!(event.action, Action::Write(_))
                     && tried_commits.insert(event.commit)
                 {
-                    has_progress |= self.revert_commit(id)?;
+                    has_progress |= self.revert_commits(&[id])?;
                 }
             }
             is_first_round = false;
         }
         if !self.ledger.events.iter().any(|it| matches!(it.action, Action::Resolution(_))) {
             self.log("complete revert", "");
+            let known = &self.get_user().current.events;
+            let mut remaining = self.ledger.list_changes(known).collect_vec();
+            remaining.retain(|&(id, _)| self.ledger.get_status(id, known) == Status::Required);
+            // Concurrent deletes of a row can each be the only one that had one of its updates.
+            let deletes = remaining
+                .iter()
+                .filter(|it| matches!(it.1.effect, Effect::Delete | Effect::Cascade));
+            if !deletes.map(|(_, change)| change.token).all_unique() {
+                self.revert_commits(&remaining.iter().map(|(id, _)| id.0).collect_vec())?;
+            }
             if self.get_user().current.rows != *initial_rows {
                 return Err("property 5, rows that differ from the initial ones: see below".into());
             }

@@ -22,6 +22,8 @@ pub(super) struct Causes {
     pub losing: Vec<WriteTarget>,
     /// All of them, whichever side has written them.
     pub targets: Vec<WriteTarget>,
+    /// See [`super::restore::Discard::first_position`].
+    pub first_position: u64,
     /// If `losing` has taken a parent from its children, the `ON DELETE` action of their foreign key.
     pub parent_action: Option<ForeignKeyAction>,
 }
@@ -45,9 +47,15 @@ impl Choice<'_> {
     fn select_named_causes(&self, conflict: &Conflict, rows: &Snapshot) -> Result<Causes> {
         let mut losing = Vec::<WriteTarget>::new();
         // The writes that precede a discarded one lose only if no other can.
-        let causes = conflict.causes.iter().map(|it| Ok((self.has_only_earlier_writes(it)?, it)));
-        for (_, target) in causes.collect::<Result<Vec<_>>>()?.into_iter().sorted_by_key(|it| it.0)
-        {
+        let (first_position, mut candidates) =
+            (self.find_first_discarded(&conflict.causes)?, Vec::new());
+        for target in conflict.causes.iter().filter(|it| self.sides.is_amendable(it.version)) {
+            let history = self.sides.read_target(target)?;
+            let stamps =
+                self.resolution.list_losing(self.sides, self.get_loser(), target, &history);
+            candidates.extend(stamps.last().map(|it| (it.position < first_position, target)));
+        }
+        for (_, target) in candidates.into_iter().sorted_by_key(|it| it.0) {
             let has_cells = losing.first().is_some_and(|it| it.column.and(target.column).is_some());
             let is_selected = match conflict.kind {
                 _ if !has_cells => losing.is_empty(),
@@ -56,11 +64,14 @@ impl Choice<'_> {
                 }
                 kind => matches!(kind, ConflictKind::Cell | ConflictKind::Existence),
             };
-            if is_selected && self.has_losing(target)? {
-                losing.push(target.clone());
-            }
+            losing.extend(is_selected.then(|| target.clone()));
         }
-        let mut causes = Causes { losing, targets: conflict.causes.clone(), parent_action: None };
+        let mut causes = Causes {
+            losing,
+            targets: conflict.causes.clone(),
+            first_position,
+            parent_action: None,
+        };
         if let (ConflictKind::ForeignKey | ConflictKind::ReusedKey, [child, ..]) =
             (conflict.kind, &conflict.rows[..])
         {
@@ -78,14 +89,16 @@ impl Choice<'_> {
         Ok(causes)
     }
 
-    /// Returns whether each remaining write of the losing side to `target` precedes a discarded one.
-    fn has_only_earlier_writes(&self, target: &WriteTarget) -> Result<bool> {
-        let Some(restore) = self.resolution.restores.get(target) else { return Ok(false) };
-        let history = self.sides.read_target(target)?;
-        let stamps = self.sides.list_exclusive(self.get_loser(), &history);
-        let newest = stamps.iter().rfind(|it| restore.is_discarded(it));
-        Ok(newest
-            .is_some_and(|by| stamps.iter().all(|it| restore.is_discarded(it) || by.includes(it))))
+    /// Returns the position of the first write to one of `targets` that has lost, or 0.
+    fn find_first_discarded(&self, targets: &[WriteTarget]) -> Result<u64> {
+        let mut positions = Vec::new();
+        for target in targets {
+            let Some(restore) = self.resolution.restores.get(target) else { continue };
+            let history = self.sides.read_target(target)?;
+            let stamps = self.sides.list_exclusive(self.get_loser(), &history).into_iter();
+            positions.extend(stamps.filter(|it| restore.is_discarded(it)).map(|it| it.position));
+        }
+        Ok(positions.into_iter().min().unwrap_or(0))
     }
 
     /// One row keeps the value: a row that the losing side has not given it, or else the one that it

@@ -38,9 +38,12 @@ pub(super) struct Decision {
 }
 
 impl From<Causes> for Decision {
-    fn from(Causes { losing, targets, parent_action }: Causes) -> Self {
+    fn from(Causes { losing, targets, first_position, parent_action }: Causes) -> Self {
         Self {
-            discards: losing.into_iter().map(Discard::from).collect(),
+            discards: losing
+                .into_iter()
+                .map(|it| Discard { first_position, ..it.into() })
+                .collect(),
             targets,
             parent_action,
             ..Self::default()
@@ -174,21 +177,22 @@ impl Choice<'_> {
     /// Increments do not build on each other. If the sides disagree on some of them, only the losing
     /// side's amendments and corrections of their cell lose.
     fn spare_increments(&self, conflict: &Conflict, mut decision: Decision) -> Result<Decision> {
-        for Discard { target, .. } in std::mem::take(&mut decision.discards) {
-            let (history, mut commits) = (self.sides.read_target(&target)?, Vec::new());
+        for discard in std::mem::take(&mut decision.discards) {
+            let target = &discard.target;
+            let (history, mut commits) = (self.sides.read_target(target)?, Vec::new());
             if conflict.kind == ConflictKind::Cell && history.is_sum() && history.is_disputed() {
                 let plain = history.list_writes().filter(|it| !it.write.kind.is_resolution());
                 let writers: HashSet<_> = plain.map(|it| it.stamp.id).collect();
                 let losing =
-                    self.resolution.list_losing(self.sides, self.get_loser(), &target, &history);
+                    self.resolution.list_losing(self.sides, self.get_loser(), target, &history);
                 commits.extend(
                     losing.iter().map(|it| it.id).filter(|id| !writers.contains(id)).map(Some),
                 );
             }
             commits.extend(commits.is_empty().then_some(None));
-            decision.discards.extend(
-                commits.into_iter().map(|commit| Discard { target: target.clone(), commit }),
-            );
+            decision
+                .discards
+                .extend(commits.into_iter().map(|commit| Discard { commit, ..discard.clone() }));
         }
         Ok(decision)
     }

@@ -132,12 +132,12 @@ impl Choice<'_> {
         let is_repeated_move =
             matches!(conflict.kind, ConflictKind::Moved | ConflictKind::UntracedMove)
                 && self.resolution.contains(conflict.version, &conflict.rows[0]);
-        for target in decision.discards.iter().filter(|it| it.commit.is_none()).map(|it| &it.target)
-        {
+        for discard in decision.discards.iter().filter(|it| it.commit.is_none()) {
+            let target = &discard.target;
             if (is_repeated_move && target.column.is_none() && target.version < conflict.version)
                 || self
                     .resolution
-                    .collect_operation(self.sides, self.get_loser(), target)?
+                    .collect_operation(self.sides, self.get_loser(), discard)?
                     .has_unrelated_writes
             {
                 return Ok(true);

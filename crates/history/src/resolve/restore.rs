@@ -170,11 +170,13 @@ pub(super) struct Discard {
     pub target: WriteTarget,
     /// In a `MERGE SUM` cell, the only commit that loses. Without it, all of the losing side's do.
     pub commit: Option<CommitId>,
+    /// If the conflict follows from a discarded write, its position. The earlier writes may then stand.
+    pub first_position: u64,
 }
 
 impl From<WriteTarget> for Discard {
     fn from(target: WriteTarget) -> Self {
-        Self { target, commit: None }
+        Self { target, commit: None, first_position: 0 }
     }
 }
 
@@ -222,7 +224,7 @@ impl Resolution {
         &self,
         sides: &Sides,
         loser: Side,
-        first: &WriteTarget,
+        Discard { target: first, first_position, .. }: &Discard,
     ) -> Result<DiscardedOperation> {
         let mut result = DiscardedOperation::default();
         // Each target comes with the commit whose operation has led to it.
@@ -240,11 +242,15 @@ impl Resolution {
                     write.get_amendments().iter().filter(|it| sides.find_side(&it.0).is_some());
                 own.all(|it| (it.1 == AmendmentKind::Retract) == (status == WriteStatus::Retracted))
             };
-            if let Some(cause) = cause
+            let is_later = |stamp: &&Stamp| match &cause {
+                Some(cause) => stamp.includes(cause),
+                None => stamp.position >= *first_position,
+            };
+            if (cause.is_some() || losing.iter().any(is_later))
                 && history.list_amended().all(keeps_status)
                 && sides.list_exclusive(loser.to_opposite(), &history).is_empty()
             {
-                losing.retain(|stamp| stamp.includes(&cause));
+                losing.retain(is_later);
             }
             losing.retain(|stamp| collected.insert((target.clone(), stamp.id)));
             let has_lost = |stamp: &Stamp| {
@@ -322,7 +328,7 @@ impl Resolution {
             match discard.commit {
                 Some(commit) => increments.entry(&discard.target).or_default().push(commit),
                 None => {
-                    let operation = self.collect_operation(sides, loser, &discard.target)?;
+                    let operation = self.collect_operation(sides, loser, discard)?;
                     targets.extend(operation.targets.keys().cloned());
                     self.discard_operation(sides, loser, operation.targets)?;
                 }

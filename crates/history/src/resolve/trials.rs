@@ -160,7 +160,7 @@ impl Choice<'_> {
                 increments.retain(|it| get_difference(it, target).signum() == net_change.signum());
                 let create_discard = |write: &DecodedWrite| {
                     let commit = Some(write.stamp.id);
-                    (write.stamp.position, Discard { target: target.clone(), commit })
+                    (write.stamp.position, Discard { commit, ..target.clone().into() })
                 };
                 candidates.extend(increments.iter().map(|write| create_discard(write)));
                 if increments.len() == losing.len() {

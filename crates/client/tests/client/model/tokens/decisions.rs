@@ -21,6 +21,8 @@ pub struct Batch {
     pub events: EventSet,
     /// One pair for each merge while they were uncommitted, and then one for the commit.
     pub snapshots: Vec<Snapshot>,
+    /// The events that were uncommitted during a merge, which may have stashed them in a part.
+    pub merged_events: EventSet,
     /// The uncommitted changes that a resolution has discarded. The commit need not have them.
     pub dropped_changes: ChangeSet,
     /// The same as the resolution has listed them.
@@ -75,9 +77,34 @@ pub fn find_listed_changes(
         // A migration either converts the uncommitted edits, or leaves them at their version.
         let get_version = |id: &ChangeId| ledger.events[id.0].version.unwrap_or(0);
         named.retain(|(id, it)| is_named(it) && get_version(id) <= write.schema_version.0);
+        let is_part = batch.commit_ids.iter().skip(1).contains(&write.commit);
+        // The events of a commit without merged ones can only be statements.
+        named.retain(|(id, _)| {
+            !is_part || batch.merged_events.is_empty() || batch.merged_events.contains(&id.0)
+        });
         let has_parts = batch.commit_ids.len() != 2;
         let get_part = |id: &ChangeId| if has_parts { get_version(id) } else { 0 };
         changes.extend(named.into_iter().map(|(id, _)| id).max_set_by_key(get_part));
+    }
+    changes
+}
+
+/// Returns the changes that may be in a stashed part, while `writes` name the key of their row in the commit
+/// after that part.
+pub fn list_possibly_stashed_changes(
+    ledger: &Ledger,
+    writes: &[ListedWrite],
+    commits: &[Batch],
+) -> ChangeSet {
+    let mut changes = ChangeSet::new();
+    for write in writes.iter().filter(|it| it.column.is_none()) {
+        let batch =
+            commits.iter().find(|it| it.commit_ids[0] == write.commit && it.commit_ids.len() > 2);
+        let Some(batch) = batch else { continue };
+        let named = find_listed_changes(ledger, std::slice::from_ref(write), commits, batch);
+        if named.iter().any(|id| !batch.merged_events.contains(&id.0)) {
+            changes.extend(named.into_iter().filter(|id| batch.merged_events.contains(&id.0)));
+        }
     }
     changes
 }

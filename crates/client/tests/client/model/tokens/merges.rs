@@ -8,6 +8,7 @@ use itertools::Itertools;
 
 use super::decisions::{
     Batch, BranchState, check_winning_changes, find_listed_changes, find_token, format_listing,
+    list_possibly_stashed_changes,
 };
 use super::ledger::{Action, Change, Decision, Effect, EventSet};
 use super::runner::{BRANCH_NAMES, Runner, format_error};
@@ -76,7 +77,8 @@ impl Runner {
         };
         self.get_user_mut().current.events.extend(&sides[1].events);
         if !uncommitted.events.is_empty() {
-            self.get_user_mut().uncommitted = uncommitted.clone();
+            let merged_events = uncommitted.events.clone();
+            self.get_user_mut().uncommitted = Batch { merged_events, ..uncommitted.clone() };
         }
         self.log(&format!("{source:?}"), format_args!("{choice:?}"));
         let run_merge = |runner: &Self, policy| {
@@ -254,13 +256,19 @@ impl Runner {
         }
         let [discarded, kept] = [&listing.discarded, &listing.kept]
             .map(|writes| find_listed_changes(&self.ledger, writes, &self.commits, uncommitted));
-        let decision = Decision { discarded, kept };
+        let mut decision = Decision { discarded, kept };
         for side in [Side::Ours, Side::Theirs] {
             if !winners.contains(&side.to_opposite()) {
                 let sides = if side == Side::Ours { [&ours, &theirs] } else { [&theirs, &ours] };
                 check_winning_changes(&self.ledger, &decision, sides, &changes)?;
             }
         }
+        // A change that is both discarded and kept is optional.
+        decision.kept.extend(list_possibly_stashed_changes(
+            &self.ledger,
+            &listing.discarded,
+            &self.commits,
+        ));
         let id = self.add_event(Action::Resolution(decision.clone()));
         if !uncommitted.events.is_empty() {
             // The listing does not say which part of the resolution is among the uncommitted changes.

@@ -76,8 +76,9 @@ pub fn list_discardable_changes(ledger: &Ledger, sides: [&EventSet; 2]) -> Chang
     let has_hidden_conflict = |id: ChangeId| {
         ledger.list_changes(&known).any(|(other, _)| {
             let is_concurrent = !ledger.has_seen(id.0, other.0) && !ledger.has_seen(other.0, id.0);
-            let is_discarded = ledger.get_status(other, &known) != Status::Required;
-            id.0 != other.0 && meets(id, other) && (is_concurrent || is_discarded)
+            let is_discarded = ledger.events[other.0].is_optional
+                || ledger.list_decisions(other, &known).any(|it| it.1 != Status::Required);
+            meets(id, other) && (is_concurrent && id.0 != other.0 || is_discarded)
         })
     };
     let own_changes = [0, 1].map(list_own_changes);

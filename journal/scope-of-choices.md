@@ -29,6 +29,7 @@ Since accepted losses are listed, an unattended `theirs` no longer stops a branc
 | A choice against a statement revealed the loser's value of an older version | A cell loses at all of its versions, except for increments. This removed a condition | Command seeds 299, 908 |
 | Discarding a revert restored an increment that the winner never had | An update that neither side has in effect cannot stand | The oracle |
 | An update under a discarded swap also took the earlier insert of its key | The writes that precede a discarded one lose only if no other cause can | Token seeds 541, 1040 |
+| An increment under a reused key took along an increment of the key's former row | A write that depends on a discarded one loses without the earlier writes of its key or cell | Token seeds 6218, 7898 |
 | A confirmation, or a repeated retraction, made a linked key lose all of its writes | Only a change of status does | Token seeds 1218, 3280 |
 | A reverted `KEEP` row returned, because the resolution that had moved it could not be delivered | A commit that amends an undeliverable one is undeliverable too | Command seeds 1435, 1865 |
 

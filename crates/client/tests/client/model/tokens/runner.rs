@@ -262,6 +262,20 @@ impl Runner {
                 None => changes.iter().any(is_overwritten),
             };
             self.ledger.events[id].is_optional |= is_overwritten;
+            // The commit records the insert with the NULL that an action has since given its reference.
+            if let Action::Write(changes) = &mut self.ledger.events[id].action
+                && changes.iter().any(|it| it.effect == Effect::Insert)
+                && !self.users[self.user_index].uncommitted.merged_events.contains(&id)
+            {
+                for Change { token, effect } in changes {
+                    if let Effect::Set(column, value) = effect
+                        && last
+                            .contains(&Change { token: *token, effect: Effect::SetNull(*column) })
+                    {
+                        *value = None;
+                    }
+                }
+            }
         }
         Ok(())
     }

@@ -73,12 +73,16 @@ pub fn list_discardable_changes(ledger: &Ledger, sides: [&EventSet; 2]) -> Chang
         ledger.list_changes(&known).map(|(id, _)| id).filter(is_own).collect_vec()
     };
     // A later write can have ended the conflict of a change with a concurrent or a discarded one.
-    let has_hidden_conflict = |id: ChangeId| {
-        ledger.list_changes(&known).any(|(other, _)| {
+    // The parent of a row that returns when `lost` loses can have been deleted since.
+    let has_hidden_conflict = |id: ChangeId, lost: ChangeId| {
+        ledger.list_changes(&known).any(|(other, change)| {
+            let is_later_delete =
+                change.effect == Effect::Delete && ledger.has_seen(other.0, lost.0);
             let is_concurrent = !ledger.has_seen(id.0, other.0) && !ledger.has_seen(other.0, id.0);
             let is_discarded = ledger.events[other.0].is_optional
                 || ledger.list_decisions(other, &known).any(|it| it.1 != Status::Required);
-            meets(id, other) && (is_concurrent && id.0 != other.0 || is_discarded)
+            meets(id, other)
+                && (is_concurrent && id.0 != other.0 || is_discarded || is_later_delete)
         })
     };
     let own_changes = [0, 1].map(list_own_changes);
@@ -103,7 +107,8 @@ pub fn list_discardable_changes(ledger: &Ledger, sides: [&EventSet; 2]) -> Chang
                 let is_overwritten =
                     (is_update || effect == Effect::Insert) && is_same_target(ledger, id, lost);
                 id.0 == lost.0
-                    || meets(id, lost) && (!is_earlier || is_overwritten || has_hidden_conflict(id))
+                    || meets(id, lost)
+                        && (!is_earlier || is_overwritten || has_hidden_conflict(id, lost))
             };
             pending.extend(own.iter().copied().filter(follows).filter(|&id| reached.insert(id)));
         }

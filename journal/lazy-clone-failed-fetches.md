@@ -25,6 +25,7 @@ counts for all running operations. An operation checks the log before it writes 
 `operation_that_discards_a_failed_fetch_neither_writes_nor_succeeds` tests the mechanism. `lazy::differential` fails or corrupts each fetch of each
 command in turn, and both models compare lazy clones with full ones. Before [traces](../docs/protocol.md#traces) were added, 200 seeds of the first and
 300 seeds of each model passed. In 13 of those a version was retired, which is the [one listed difference](lazy-clone-migrations.md).
+With traces, 100 seeds of the first, 150 of the command model and 200 of the token model passed.
 
 The first version of the differential test passed and proved little. Counts of what it had exercised showed no fault in any `migrate` or `pull`, and no
 conflict. It stopped at the first attempt that succeeded, and a fault in the optional chunks of a root's reply does no harm. The filter that injects

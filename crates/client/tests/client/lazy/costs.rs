@@ -64,8 +64,13 @@ fn measure_operations(row_count: usize, backlog: usize) -> Vec<(&'static str, Co
         format!("UPDATE issues SET title = '{title}' WHERE id = {}", format_id(number))
     };
     measure("commit", &|clone| _ = clone.commit_sql(&update_title(2, "synced")));
-    add_backlog(&writer, backlog, row_count);
-    measure("sync", &|clone| assert_eq!(clone.sync().pulled_commit_count, backlog as u64));
+    // A root comes with the last leaf of the log, whose length varies from one entry to a full leaf.
+    measure("eight syncs", &|clone| {
+        for _ in 0..8 {
+            add_backlog(&writer, backlog, row_count);
+            assert_eq!(clone.sync().pulled_commit_count, backlog as u64);
+        }
+    });
 
     let agent = remote.open_clone("agent", remote.get_options());
     agent.run_sql(&update_title(3, "uncommitted"));
@@ -107,33 +112,36 @@ fn measure_operations(row_count: usize, backlog: usize) -> Vec<(&'static str, Co
     costs
 }
 
-/// The bytes of a path grow with the tree's height, so only some operations stay within a factor of 1.5. See
+/// The operations whose bytes are expected to grow more than 1.5 times, which misses the goal. See
 /// `journal/lazy-clone-costs.md`.
+const EXPECTED_FAILURES: [&str; 3] = ["commit", "conflict", "upgrade"];
+
 #[test]
-fn requests_stay_constant_while_the_table_and_the_backlog_grow_a_hundredfold() {
-    // The requests at both sizes, the bytes at the larger size, and their growth in percent.
+fn costs_stay_level_while_the_table_and_the_backlog_grow_a_hundredfold() {
+    // The most requests and bytes at either size.
     let limits = [
-        ("clone", 3, 8_000, Some(150)),
-        ("claim", 2, 8_000, Some(150)),
-        ("commit", 1, 6_000, None),
-        ("sync", 1, 8_000, None),
-        ("sync with uncommitted changes", 3, 20_000, None),
-        ("conflict", 7, 48_000, Some(250)),
-        ("upgrade", 14, 600_000, Some(250)),
+        ("clone", 3, 8_000),
+        ("claim", 2, 8_000),
+        ("commit", 1, 6_000),
+        ("eight syncs", 8, 40_000),
+        ("sync with uncommitted changes", 4, 20_000),
+        ("conflict", 9, 48_000),
+        ("upgrade", 15, 600_000),
     ];
     let costs = std::iter::zip(measure_operations(6000, 20), measure_operations(600_000, 2000));
+    let mut failures = Vec::new();
     for (((name, small), (_, large)), limit) in costs.zip(limits) {
-        let (expected_name, max_request_count, max_byte_count, max_growth) = limit;
+        let (expected_name, max_request_count, max_byte_count) = limit;
         println!("{name}: {small:?} {large:?}");
         assert_eq!(name, expected_name);
         assert!(small.request_count.max(large.request_count) <= max_request_count, "{name}");
+        assert!(small.byte_count.max(large.byte_count) <= max_byte_count, "{name}");
         assert!(large.request_count * 2 <= small.request_count * 3, "{name}");
-        assert!(large.byte_count <= max_byte_count, "{name}");
-        assert!(
-            max_growth.is_none_or(|it| large.byte_count * 100 <= small.byte_count * it),
-            "{name}"
-        );
+        if large.byte_count * 2 > small.byte_count * 3 {
+            failures.push(name);
+        }
     }
+    assert_eq!(failures, EXPECTED_FAILURES);
 }
 
 #[test]

@@ -23,7 +23,7 @@ Two deletes now merge unless a key change is among the writes to the key that on
 away, reuse its key and delete the new row, and the other side's delete of the moved row would be lost. Rule 4 still requires that the deleting authors
 together had every update. The oracle's checker passes the new rule.
 
-A source that the migration always keeps is no longer taken for the moved row, unless an unseen commit has changed a key or amended a write. The joined row may then have another key, which the lineage does not tell.
+An unchanged source that the migration always keeps is no longer taken for the moved row, unless an unseen commit has changed a key or amended a write. The joined row may then have another key, which the lineage does not tell.
 
 ## Attempts that failed
 

@@ -11,7 +11,6 @@ use super::row::RowMerger;
 use crate::effect::Observer;
 use crate::history::get_table;
 use crate::stamp::{Stamp, find_heads};
-use crate::timeline::SkippedCopies;
 use crate::{Origin, Result};
 
 impl RowMerger<'_> {
@@ -52,8 +51,8 @@ impl RowMerger<'_> {
                 remains |= !is_one_of_identical;
                 continue;
             };
-            let is_kept = found.iter().eq([source])
-                && self.has_only_lost_copy(*version, source, first_position)?;
+            let is_kept =
+                found.iter().eq([source]) && self.has_only_lost_copy(head, *version, source)?;
             is_moved |= !(found.is_empty() || is_kept) || *is_one_of_identical;
             if (found.is_empty() || is_kept) && head.is_bulk {
                 let (version, source, row) = (*version, source.clone(), row.clone());
@@ -86,19 +85,6 @@ impl RowMerger<'_> {
             && targets.contains(row)
             && self.has_same_base_row(row, head)?;
         Ok((!has_returned).then_some(targets))
-    }
-
-    /// Returns whether `source`, whose only target is itself, has lost its copy instead of moving. That is so if the
-    /// migration keeps every row of its table, and no joined row may have got another key since `first_position`.
-    fn has_only_lost_copy(
-        &self,
-        version: SchemaVersion,
-        source: &RowId,
-        first_position: u64,
-    ) -> Result<bool> {
-        let plan = self.history.get_plan(self.branch, version)?;
-        let changed = self.reader.list_key_change_tables(first_position, &SkippedCopies::None)?;
-        Ok(changed.is_empty() && !plan.get_data_flow().can_change_keys(source.table))
     }
 
     /// Returns whether the author of `head` saw the base row `target` of `version` migrated into

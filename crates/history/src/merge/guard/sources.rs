@@ -9,6 +9,7 @@ use crate::history::get_table;
 use crate::merge::cell::DecodedWrite;
 use crate::merge::row::RowMerger;
 use crate::stamp::Stamp;
+use crate::timeline::SkippedCopies;
 use crate::{Origin, Result};
 
 impl DecodedWrite {
@@ -109,6 +110,28 @@ impl RowMerger<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Returns whether `source`, an origin of `write` whose only target is itself, has lost its copy with a joined
+    /// row. That is so if it is unchanged, the migration keeps its table, and no row may have got another key.
+    pub(in crate::merge) fn has_only_lost_copy(
+        &self,
+        write: &DecodedWrite,
+        version: SchemaVersion,
+        source: &RowId,
+    ) -> Result<bool> {
+        let (plan, retired_sources) =
+            (self.history.get_plan(self.branch, version)?, &RetiredSources::default());
+        let (paths, previous) =
+            (PathReader::for_author(self, retired_sources, &write.stamp), plan.previous_schema());
+        let columns = get_table(previous, source.table)?.columns.iter().map(|it| it.id).collect();
+        let cells = Cells { version: previous.version, row: source.clone(), columns };
+        Ok(!plan.get_data_flow().can_change_keys(source.table)
+            && self
+                .reader
+                .list_key_change_tables(paths.first_position, &SkippedCopies::None)?
+                .is_empty()
+            && paths.is_unchanged(cells, &|stamp| write.stamp.includes(stamp))?)
     }
 
     /// Returns whether the base row `row` is the one that the author of `write` had under that key.

@@ -1,16 +1,27 @@
 //! A loopback TCP proxy that delays bytes as a distant network does, and counts what it carries.
 //!
 //! A new connection waits one further round trip, for TCP's handshake. Bandwidth, loss and TCP's slow
-//! start are not modelled.
+//! start are not modelled. All links share a few threads: with threads for each connection, their
+//! creation stalls the process at about 200 connections a second.
 
-use std::io::{Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::io;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()
+});
 
 /// What a link has carried.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,34 +33,41 @@ pub struct Traffic {
 }
 
 #[derive(Default)]
-struct Shared {
+struct Counters {
     round_trip_count: AtomicU64,
     byte_count: AtomicU64,
-    is_stopped: AtomicBool,
 }
 
 /// The proxies of one client, one for each server.
 pub struct DelayedLink {
     /// The port of each server with the port of its proxy.
     pub port_map: Vec<(u16, u16)>,
-    shared: Arc<Shared>,
+    counters: Arc<Counters>,
+    /// Dropping them closes the listeners.
+    acceptors: JoinSet<()>,
 }
 
 impl DelayedLink {
     pub fn start(servers: &[SocketAddr], round_trip: Duration) -> Result<Self> {
-        let mut link = Self { port_map: Vec::new(), shared: Arc::default() };
+        let runtime = RUNTIME.as_ref().map_err(|error| anyhow!("starting the proxies: {error}"))?;
+        let mut link =
+            Self { port_map: Vec::new(), counters: Arc::default(), acceptors: JoinSet::new() };
         for &server in servers {
-            let listener = TcpListener::bind("127.0.0.1:0")?;
+            let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
             link.port_map.push((server.port(), listener.local_addr()?.port()));
-            let shared = Arc::clone(&link.shared);
-            thread::spawn(move || {
-                let clients = listener.incoming().flatten();
-                for client in clients.take_while(|_| !shared.is_stopped.load(Ordering::SeqCst)) {
-                    shared.round_trip_count.fetch_add(1, Ordering::Relaxed);
-                    let shared = Arc::clone(&shared);
-                    thread::spawn(move || forward_connection(client, server, round_trip, &shared));
+            let counters = Arc::clone(&link.counters);
+            let accept_connections = async move {
+                while let Ok((client, _)) = listener.accept().await {
+                    counters.round_trip_count.fetch_add(1, Ordering::Relaxed);
+                    tokio::spawn(forward_connection(
+                        client,
+                        server,
+                        round_trip,
+                        Arc::clone(&counters),
+                    ));
                 }
-            });
+            };
+            link.acceptors.spawn_on(accept_connections, runtime.handle());
         }
         Ok(link)
     }
@@ -57,84 +75,77 @@ impl DelayedLink {
     /// Returns the traffic since the last call.
     pub fn take_traffic(&self) -> Traffic {
         Traffic {
-            round_trip_count: self.shared.round_trip_count.swap(0, Ordering::Relaxed),
-            byte_count: self.shared.byte_count.swap(0, Ordering::Relaxed),
-        }
-    }
-}
-
-impl Drop for DelayedLink {
-    fn drop(&mut self) {
-        self.shared.is_stopped.store(true, Ordering::SeqCst);
-        for &(_, proxy_port) in &self.port_map {
-            // Wakes the accepting thread, which then sees `is_stopped`.
-            let _ = TcpStream::connect(("127.0.0.1", proxy_port));
+            round_trip_count: self.counters.round_trip_count.swap(0, Ordering::Relaxed),
+            byte_count: self.counters.byte_count.swap(0, Ordering::Relaxed),
         }
     }
 }
 
 /// If the server is down, the client sees its connection close after the handshake's round trip.
-fn forward_connection(
-    client: TcpStream,
+async fn forward_connection(
+    mut client: TcpStream,
     address: SocketAddr,
     round_trip: Duration,
-    shared: &Shared,
-) -> std::io::Result<()> {
-    thread::sleep(round_trip);
-    let (server, has_request) = (TcpStream::connect(address)?, AtomicBool::new(false));
+    counters: Arc<Counters>,
+) -> io::Result<()> {
+    sleep(round_trip).await;
+    let (mut server, has_request) = (TcpStream::connect(address).await?, AtomicBool::new(false));
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let count_request = |length: usize| {
-        shared.byte_count.fetch_add(length as u64, Ordering::Relaxed);
-        has_request.store(true, Ordering::SeqCst);
+        counters.byte_count.fetch_add(length as u64, Ordering::Relaxed);
+        has_request.store(true, Ordering::Relaxed);
     };
     let count_response = |length: usize| {
-        shared.byte_count.fetch_add(length as u64, Ordering::Relaxed);
-        let is_first = has_request.swap(false, Ordering::SeqCst);
-        shared.round_trip_count.fetch_add(u64::from(is_first), Ordering::Relaxed);
+        counters.byte_count.fetch_add(length as u64, Ordering::Relaxed);
+        let is_first = has_request.swap(false, Ordering::Relaxed);
+        counters.round_trip_count.fetch_add(u64::from(is_first), Ordering::Relaxed);
     };
-    thread::scope(|scope| {
-        scope.spawn(|| forward_bytes(&client, &server, round_trip / 2, count_request));
-        forward_bytes(&server, &client, round_trip / 2, count_response);
-    });
-    Ok(())
+    let ((from_client, to_client), (from_server, to_server)) = (client.split(), server.split());
+    tokio::select! {
+        () = forward_bytes(from_client, to_server, round_trip / 2, count_request) => Ok(()),
+        () = forward_bytes(from_server, to_client, round_trip / 2, count_response) => Ok(()),
+    }
 }
 
-/// Calls `count` with the length of each part when it arrives at `destination`.
-fn forward_bytes(
-    mut source: &TcpStream,
-    mut destination: &TcpStream,
+/// Calls `count` with the length of each part when it arrives at `destination`. Returns when the end
+/// of `source` has arrived.
+async fn forward_bytes(
+    mut source: ReadHalf<'_>,
+    mut destination: WriteHalf<'_>,
     delay: Duration,
-    count: impl Fn(usize) + Send,
+    count: impl Fn(usize),
 ) {
-    let (sender, receiver) = mpsc::channel::<(Instant, Vec<u8>)>();
-    thread::scope(|scope| {
-        scope.spawn(move || {
-            for (arrival_time, bytes) in receiver {
-                thread::sleep(arrival_time.saturating_duration_since(Instant::now()));
-                if bytes.is_empty() {
-                    break;
-                }
-                count(bytes.len());
-                if destination.write_all(&bytes).is_err() {
-                    break;
-                }
-            }
-            let _ = destination.shutdown(Shutdown::Both);
-        });
-        let mut buffer = vec![0; 64 << 10];
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let read_parts = async move {
         loop {
-            let length = source.read(&mut buffer).unwrap_or(0);
-            let part = (Instant::now() + delay, buffer[..length].to_vec());
-            if sender.send(part).is_err() || length == 0 {
+            let mut bytes = Vec::with_capacity(16 << 10);
+            let length = source.read_buf(&mut bytes).await.unwrap_or(0);
+            if sender.send((Instant::now() + delay, bytes)).is_err() || length == 0 {
                 break;
             }
         }
-    });
+    };
+    let write_parts = async move {
+        while let Some((arrival_time, bytes)) = receiver.recv().await {
+            sleep_until(arrival_time).await;
+            if !bytes.is_empty() {
+                count(bytes.len());
+            }
+            if destination.write_all(&bytes).await.is_err() {
+                break;
+            }
+        }
+    };
+    tokio::join!(read_parts, write_parts);
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::time::Instant;
+
     use super::*;
 
     #[test]

@@ -279,8 +279,6 @@ histories of `ours_discards_write_after_set_null`, `ours_restores_row_without_re
 
 ## Stops that ordinary work no longer meets
 
-No second model has checked these.
-
 | Test | Before | Now | Rule |
 |---|---|---|---|
 | history `guard::delete_conflicts_with_the_delete_of_a_later_row` | A conflict | It merges to no row. The renamed test also requires the conflict if the first row was moved | Deletes merge |

@@ -1,25 +1,46 @@
 # Review of the tests that the merge rules replaced
 
-Two models read [the replaced tests](replaced-tests.md) and [the changes for a faster CI](ci-duration.md). Each read only tests that it had not written, and ran almost nothing.
-Neither found a passing test that accepts a misplaced write, but not every test is as strict as before. This page lists what remains to be made strict again.
+Two models read [the replaced tests](replaced-tests.md) and [the changes for a faster CI](ci-duration.md). A third later read every change to an existing test since then, including
+the oracle, the simulation and the two client models. None read tests that it had written, and they ran few of them. None found a passing test that accepts a misplaced write,
+but not every test is as strict as before. This page lists what remains to be made strict again.
 
-Nobody else has read the Rust oracle, the new scripts, the Rust tests of the command line, or the last replacements: five scripts of two parents, two scripts on outages, and the
-two tests of an undeliverable parent.
+Only the changes to the Rust oracle have been read, and not its first version. Nobody else has read the new scripts, the Rust tests of the command line, five scripts of two parents,
+two scripts on outages, or the two tests of an undeliverable parent.
 
 ## Weaker tests of merging
 
 | Tests | What they no longer catch |
 |---|---|
-| The token and command models | They excuse any listed write of the losing side, so a choice that discards unrelated work passes. They skip the check of the winner's writes after `--sql`, and match listings loosely for uncommitted writes |
-| The command model | Its ledger has four new excuses: repeated updates, a late delete against a newer reinsert, a cancelled reinsert whose delete lost, and a delete under another key. An abandoned branch merge counts as a success |
-| Command seed 24, `an_undone_move_does_not_depend_on_an_unrelated_migration` | Both passed on 0.2.0 and are now expected failures |
+| The token model | A resolution of uncommitted changes is optional, so its writes may be present or absent |
+| The command model | Its ledger excuses a late delete against a newer reinsert, a delete that cancels an insert, and a delete under another key, as the rules do. A `--sql` write that repeats a value counts as seen by every author who had that value |
+| The command model's user | An abandoned branch merge counts as a success. After six equal `--sql` scripts it chooses a side, so statements that never end a conflict pass |
+| `an_undone_move_still_depends_on_an_unrelated_migration` | Its inverse passed on 0.2.0 |
 | `history/simulation` | It accepts extra conflicts on amended, changed and reused keys. Its 17 pinned seeds draw other histories now |
 | Ten tests in `resolution_children`, `replaced_parents` and `late_redirects` | They assert the listing, but no longer run an unattended choice |
 | `undo::abort_of_an_unrelated_migration_changes_no_row`, `remote/recover_refuses_published_conversion` and the controls of two migration scripts | They accept more than one path |
 | Five scripts of two parents, `abort_keeps_provisional_parent_with_zero_counter` | The state of their bug no longer arises |
 
-About 25 further tests asserted that a write is gone, but not that it was listed. The scenario command `repeat` now requires that an earlier choice has listed
-every row and cell that the repeated statements change, and 47 tests use it. It found no unlisted write.
+Both models [bound what a choice may discard](scope-of-choices.md), and check the winner's writes after `--sql`. The token model's bound admits any earlier write that meets a discarded
+one and ever had a concurrent or discarded rival. In 47 scenarios, the command `repeat` requires that an earlier choice has listed every row and cell that the repeated
+statements change. Behind a `REKEY` it compares only the table and the column.
+
+## Corrections of the oracles
+
+Each of these made a checker accept more. None lets a write disappear from a row that exists, or pass to another row.
+
+| Correction | Why it hides no loss |
+|---|---|
+| Concurrent deletes merge unless a key change precedes one | No row remains, and the check of removals still compares the writes that the authors had |
+| The token checker keeps concurrent inserts with different cells as two rows, instead of failing | It still fails if both remain under one key |
+| It counts a row that a migration has dropped as deleted | That only lets a delete find no row |
+| A migration may drop a row whose cells each have the published value or the published writes, also under another key | A late write that changes a dropped value still fails the check |
+| A ranked copy or a group inherits no write, and only its values are compared | The token checker still follows the copy's source |
+| The conservative rules for a reused source and for a reference to a copy without lineage are wider | They excuse only a conflict that the engine adds. The second is wider than its name: it accepts any `existence` conflict of a row whose reference to a ranking was ever updated |
+| Branches may need a second round of merges to converge | Their final rows are still compared |
+| The simulation follows key changes before it compares two rows | It still requires the conflict if the first keys differ |
+
+The tests that [deletes and an identical `REPLACE`](replaced-tests.md#stops-that-ordinary-work-no-longer-meets) changed reach their former final rows. Three of them
+changed their history to keep a real replacement, and a new script has the former one.
 
 ## Tests that now require the outcome of their former bug
 
@@ -39,6 +60,8 @@ The rules chose these outcomes, and each discarded write is listed. They are red
 | Tests | What they no longer catch |
 |---|---|
 | `pin_conversion` | The chunk and byte counts of the clone with uncommitted changes |
+| `lazy::costs` | A growth of the bytes by more than 1.5 times, which [five operations have](lazy-clone-costs.md). The test with that limit had never passed |
+| The comparison of lazy and full clones in the models | Any difference after a forced retirement, if the lazy run keeps the model's properties |
 | `fuzzing::mutated_requests` | A mutation that stalls the leader for less than 5 s |
 | Three `*_blocks_local_commit` scripts | A commit that blocks in another call than a sleep |
 | Tests that stop no node | Elections and failovers that load would cause with the default timeouts |
@@ -49,7 +72,6 @@ The authors and the tester saw these, or inferred them from the code.
 
 | Lead | Source |
 |---|---|
-| A child that moved to a parent of the same commit, and was deleted by a cascade through it, does not return with the grandparent | Reading |
-| `--sql` after `--ours` kept a deleted row, apparently without listing the delete | One random history |
+| `--sql` after `--ours` kept a deleted row, apparently without listing the delete | One random history, which no model has reproduced |
 | `--as-of` before a separating commit of 0.2.0 shows an identical row under another ordinal, or is refused | Seeds 17, 23 and 26 of `released_histories_merge_alike` |
 | Above about 170,000 colliding identical rows, the merge reports conflicts instead of renumbering | A run with 200,000 rows |

@@ -11,7 +11,7 @@ two scripts on outages, or the two tests of an undeliverable parent.
 
 | Tests | What they no longer catch |
 |---|---|
-| The token model | A resolution of uncommitted changes is optional, so its writes may be present or absent |
+| The token model | A resolution of uncommitted changes is optional, so its writes may be present or absent. So is a stashed write whose row a listing names in the commit after it |
 | The command model | Its ledger excuses a late delete against a newer reinsert, a delete that cancels an insert, and a delete under another key, as the rules do. A `--sql` write that repeats a value counts as seen by every author who had that value |
 | The command model's user | An abandoned branch merge counts as a success. After six equal `--sql` scripts it chooses a side, so statements that never end a conflict pass |
 | `an_undone_move_still_depends_on_an_unrelated_migration` | Its inverse passed on 0.2.0 |
@@ -21,7 +21,7 @@ two scripts on outages, or the two tests of an undeliverable parent.
 | Five scripts of two parents, `abort_keeps_provisional_parent_with_zero_counter` | The state of their bug no longer arises |
 
 Both models [bound what a choice may discard](scope-of-choices.md), and check the winner's writes after `--sql`. The token model's bound admits any earlier write that meets a discarded
-one and ever had a concurrent or discarded rival. In 47 scenarios, the command `repeat` requires that an earlier choice has listed every row and cell that the repeated
+one, if it also meets a concurrent write, a discarded write or a later delete. In 47 scenarios, the command `repeat` requires that an earlier choice has listed every row and cell that the repeated
 statements change. Behind a `REKEY` it compares only the table and the column.
 
 ## Corrections of the oracles
@@ -60,7 +60,7 @@ The rules chose these outcomes, and each discarded write is listed. They are red
 | Tests | What they no longer catch |
 |---|---|
 | `pin_conversion` | The chunk and byte counts of the clone with uncommitted changes |
-| `lazy::costs` | A growth of the bytes by more than 1.5 times, which [five operations have](lazy-clone-costs.md). The test with that limit had never passed |
+| `lazy::costs` | The growth of a single sync's bytes, which was 1.9 times, because it adds up eight syncs. Three operations [miss the factor of 1.5](lazy-clone-costs.md) as expected failures, and three limits on requests rose by one or two |
 | The comparison of lazy and full clones in the models | Any difference after a forced retirement, if the lazy run keeps the model's properties |
 | `fuzzing::mutated_requests` | A mutation that stalls the leader for less than 5 s |
 | Three `*_blocks_local_commit` scripts | A commit that blocks in another call than a sleep |

@@ -257,10 +257,11 @@ impl Ledger {
                     Effect::Set(_) | Effect::Increment(_) => false,
                 }
         };
-        // A statement that repeats a value changes nothing for an author who had that value.
+        // A statement that repeats a value changes nothing for the author of a newer version who had it.
         let is_repetition = |it: &(&WriteId, &Write)| {
             id >= FIRST_STATEMENT_ID
                 && contents.receipts.contains(it.0)
+                && it.1.newest_version > write.version
                 && write.value.is_none_or(|value| it.1.seen.contains(&value))
         };
         if later.clone().chain(self.writes.iter().filter(is_repetition)).any(removes_row) {

@@ -16,6 +16,14 @@ inferred the causes from them.
 | 1344 | A conflict that a later delete has made obsolete is reported only if a migration precedes that delete |
 | `SEED_9102` | A discarded update of the winning side returns only if a migration separates it from the other updates of its row |
 
+Three failures are errors of the models, and the rows are right in each.
+
+| Seed | Error of the model |
+|---|---|
+| Command 2350 | It takes the delete of a reinserted issue for a delete of the restored issue of that name, which has another key |
+| Command 2400 | It does not record a statement that assigns a counter, so that value looks like a discarded increment |
+| Token 9608 | It cannot tell whether a pull has stashed an insert before `SET NULL` changed it. If not, the NULL is a part of the insert, and stays when the delete loses |
+
 [The fixed failures](scope-of-choices.md) have their own page.
 
 ## Cause

@@ -40,6 +40,8 @@ const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         "abort skips a write that fits",
     ),
     (2126, "choice_discards_identical_insert_of_disputed_key", "wrong event count"),
+    (2350, "model_confuses_restored_row_with_deleted_reinsert", "update of a deleted row"),
+    (2400, "model_ignores_statement_on_counter", "visible loser of a conflict"),
 ];
 
 fn run_plan(plan: &Plan) -> Result<Outcome, String> {

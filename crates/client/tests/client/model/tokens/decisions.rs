@@ -161,7 +161,13 @@ pub fn create_revert(
     let mut revert = Decision::default();
     for (id, change) in commit.list_changes(ledger) {
         // A commit has no write of a row that it both inserts and deletes.
+        // It has no action either that gives a reference its former NULL.
+        let cells = commit.snapshots.iter().rev().take(2).map(|rows| {
+            rows.get(&change.token).zip(change.get_column()).map(|(row, column)| row.cells[&column])
+        });
+        let is_unchanged = matches!(change.effect, Effect::SetNull(_)) && cells.eq([Some(None); 2]);
         let is_recorded = !ledger.events[id.0].is_optional
+            && !is_unchanged
             && commit.snapshots.iter().rev().take(2).any(|rows| rows.contains_key(&change.token));
         match (ledger.get_status(id, known), skipped.contains(&id)) {
             (Status::Required, true) => {

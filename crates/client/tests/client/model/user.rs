@@ -327,9 +327,8 @@ impl User<'_> {
             } else {
                 self.clone.resolve(side, Some(table), &[])
             };
-            // Statements cannot write a retired version.
+            // Statements cannot write a retired version, or decide every conflict of a key.
             if let Err(error) = &result
-                && error.get_code() == ErrorCode::SchemaVersion
                 && error.get_hint().is_some_and(|it| it.starts_with("choose a side"))
             {
                 self.record.add_event("refused resolve --sql", error);

@@ -39,3 +39,15 @@ not deliver what the caller has just written.
 The library ignores values beyond a statement's parameters, which scripts need. The first version of the package inherited that, and a test of DB-API's rules caught it.
 
 JSON is returned as text. Parsing it would make a JSON `null` equal to NULL, and a JSON string could not be written back.
+
+## Speed
+
+`benchmarks/interfaces.py` first showed `executemany` at ten times the time of `sqlite3`. A profile showed file locks, because each statement of an optimistic transaction takes a guard against garbage collection. `executemany` now
+holds the clone's lock while it runs. A large commit of the feed allocated its column names again for each row, and its batches of 16,384 changes kept Python's collector busy.
+
+| Processor time, debug build on a busy machine, two runs | Before | After |
+|---|---|---|
+| `executemany` of 30,000 rows | 0.65 and 0.78 s | 0.36 and 0.38 s |
+| 300,000 changes of the feed, with shared names and batches of 2,048 (not measured apart) | 1.5 and 1.9 s | 1.0 and 1.3 s |
+
+In a release build, a row of `executemany` then took 12 µs against 1.7 µs in `sqlite3`. The rest is one whole statement of the engine for each row.

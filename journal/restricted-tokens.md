@@ -33,3 +33,8 @@ token while the node was stopped.
 
 A merge pushes the commits of others, so only a commit that no branch of the database has must be by the token's author. Uncommitted changes can reach the remote as unlisted parts of
 the next commit, under the name of whichever process had pulled or migrated. Such a part counts as a part of that commit.
+
+## Cost
+
+At 1 million rows, in one run of `benchmarks/interfaces.py`, a token with `--database` and `--author` cloned in 128 ms against 138 ms without restrictions, synced a row in 4.7 ms against 4.7 ms, and synced an
+update of 100,000 rows in 556 ms against 559 ms. The walk was not measured at 60 million rows.

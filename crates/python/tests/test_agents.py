@@ -1,6 +1,5 @@
 """Runs the agents of the manual as they are printed."""
 
-import contextlib
 import os
 import re
 import signal
@@ -70,7 +69,7 @@ def test_agents_comment_on_each_issue_once_across_migrations(
         wait_for_comments(41)
     finally:
         for agent in agents:
-            with contextlib.suppress(ProcessLookupError):
+            if agent.poll() is None:
                 os.killpg(agent.pid, signal.SIGTERM)
             agent.wait()
     expected = database.query("SELECT id, 'comment by ' || owner FROM issues ORDER BY id")

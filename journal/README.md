@@ -108,6 +108,7 @@ These are fixed, unless their file says otherwise.
 - [A copy without lineage passed to another row where no redirect showed it](bug-copy-passes-without-redirect.md)
 - [A copy passed to another row if no window function selected it](bug-selected-copy-passes-to-other-row.md)
 - [Identical rows lost a late insert, or survived a revert](bug-identical-rows-lose-writes.md)
+- [A child or a delete missed the row that an undeliverable commit had given its key](bug-writes-after-undeliverable-key-change.md)
 - [Two deletes of one key conflict although both leave no row](bug-deletes-of-one-key-conflict.md)
 - [Writes of earlier releases redirected a concurrent write](bug-writes-of-earlier-releases-redirect-write.md)
 - [Four generated histories differed from their oracle](bug-generated-histories.md)

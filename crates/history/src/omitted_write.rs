@@ -25,6 +25,8 @@ pub(crate) enum WriteSummary {
     Update(Vec<ColumnId>),
     /// Any other change, which may affect every column.
     Other,
+    /// Brings a row from another key, under which a branch without this write still has it.
+    KeyChange,
 }
 
 impl WriteSummary {
@@ -32,7 +34,7 @@ impl WriteSummary {
     pub fn may_write(&self, columns: &[ColumnId]) -> bool {
         match self {
             Self::Update(updated) => updated.iter().any(|column| columns.contains(column)),
-            Self::Insert | Self::Other => true,
+            Self::Insert | Self::Other | Self::KeyChange => true,
         }
     }
 
@@ -61,6 +63,11 @@ impl Commit {
                 };
                 for write in writes {
                     let summary = match WriteSummary::from_delta(&write.delta) {
+                        WriteSummary::Insert | WriteSummary::Update(_)
+                            if write.kind.is_key_update() =>
+                        {
+                            WriteSummary::KeyChange
+                        }
                         WriteSummary::Insert if is_amendment => WriteSummary::Other,
                         WriteSummary::Update(_) if write.is_structural() => WriteSummary::Other,
                         summary => summary,

@@ -30,11 +30,7 @@ pub(super) fn has_untraced_move(
         let Some(observed) = &head.write.observed_base else { continue };
         let trace = Trace { rows, head, is_base_changed: Some(observed.digest) != base_digest };
         if (trace.is_base_changed || observed.origins.iter().any(|it| trace.lacks_run(it.version)))
-            && rows
-                .history
-                .get_record(rows.branch, rows.version)?
-                .traced_tables
-                .contains(&row.table)
+            && may_have_other_keys(rows, row)?
             && trace.may_have_moved(rows.version, row, &Some(Vec::new()), base_digest.is_none())?
         {
             // The rows of a live version may still show why the row is absent.
@@ -45,6 +41,15 @@ pub(super) fn has_untraced_move(
         }
     }
     Ok(false)
+}
+
+/// Returns whether a migration or an undeliverable commit may have changed a key in the table of `row`.
+fn may_have_other_keys(rows: &RowMerger, row: &RowId) -> Result<bool> {
+    let (branch, first_migration) = (rows.branch, SchemaVersion(2));
+    let has_barrier = branch.first_live_version >= first_migration
+        || branch.list_irreproducible_versions().next().is_some();
+    Ok(rows.history.get_record(branch, rows.version)?.traced_tables.contains(&row.table)
+        || (has_barrier && rows.reader.has_grafts(branch.get_first_position(first_migration))?))
 }
 
 /// Follows the row of one write back through the migrations.
@@ -65,7 +70,7 @@ struct Differences {
 impl Differences {
     fn is_writing(&self, inputs: &KeyInputs) -> bool {
         self.writes.iter().any(|write| match (write, inputs) {
-            (_, None) => true,
+            (_, None) | (WriteSummary::KeyChange, _) => true,
             (WriteSummary::Update(columns), Some(all)) => columns.iter().any(|it| all.contains(it)),
             (_, Some(all)) => !all.is_empty(),
         })

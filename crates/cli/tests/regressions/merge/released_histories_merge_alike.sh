@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Release 0.2.0 writes random histories with resolutions, reverts, separations and late commits. Both programs then read
-# each one, deliver its pending work, merge its branch and restore its backup. They get equal root hashes, or one of them
-# stops with a conflict. SEEDS lists the histories.
+# each one, deliver its pending work, merge its branch, restore its backup and recover from that. They get equal root hashes, or
+# one of them stops with a conflict. SEEDS lists the histories.
 released_binary=$(realpath -m "$(dirname "${ANABRANCH_RELEASED_BINARY:-absent}")/../96a49a3/anabranch")
 seeds=${SEEDS:-1 2 3 4}
 . "$(dirname "$0")/../common.sh"
@@ -89,6 +89,11 @@ continue_history() {
     run_command "$clone" migrate
     record_step "sync-${clone%"$1"}" "$clone" sync
   done
+  # The backup lacks those commits, and the last clone has pulled all of them.
+  run_command "late$1" remote delete-database --id "$("$binary" -C "late$1" remote status --json | jq -r --arg name "a$1" '.databases[] | select(.name == $name).id')"
+  run_command . restore "backup$1" "$cluster_url/a$1"
+  run_quietly "late$1" merge --abort
+  record_step recover "late$1" push --recover
 }
 
 # A node refuses an older copy of its disk, so each history is written twice. Its rows depend only on its seed.
@@ -109,7 +114,7 @@ for seed in $seeds; do
   differences+=$(awk -v seed="$seed" -v count=$(($(wc -l <"steps-$seed") / 2)) '
     NR <= count { outcome[$1] = $2; root[$1] = $3; next }
     $2 != "ok" && $2 != "conflict" || $2 == "ok" && outcome[$1] == "ok" && $3 != root[$1] { printf "%s:%s ", seed, $1; exit }
-    /^(sync|merge)/ { print seed, $1, outcome[$1], $2 > "/dev/stderr" }
+    /^(sync|merge|recover)/ { print seed, $1, outcome[$1], $2 > "/dev/stderr" }
     $2 != outcome[$1] && $1 != "merge" { exit }' "steps-$seed")
 done
 assert_one_of "$differences" ""

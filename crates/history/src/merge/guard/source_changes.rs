@@ -99,6 +99,11 @@ impl WriteCheck<'_> {
             }
             let &SourceChange { version, table, ref columns, .. } = change;
             let schema = rows.history.get_schema(rows.branch, version)?;
+            // A row that returns as the author had it can have lost an update while it was absent.
+            let columns = match change.is_amendment && columns.is_empty() {
+                true => &get_table(&schema, table)?.columns.iter().map(|it| it.id).collect(),
+                false => columns,
+            };
             let changed_rows = match &change.rows {
                 ChangedRows::Listed(row, _) => Either::Left([Ok(row.clone())].into_iter()),
                 ChangedRows::Bulk(writes) => {

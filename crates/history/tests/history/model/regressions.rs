@@ -91,3 +91,8 @@ super::pin_histories! {
     lost_choice_of_an_insert_restores_its_moved_copy:
         RESOLUTIONS 201379 [10, 18, 32, 44, 47, 48, 50, 51, 52, 55, 59, 64, 65, 69, 70, 71, 93];
 }
+
+super::pin_histories! {
+    returning_source_has_lost_the_update_that_the_author_of_a_copy_had:
+        HOSTILE 202279 [2, 3, 5, 7, 23, 29, 30, 31, 32, 33, 39, 49, 54, 56, 62, 64];
+}

@@ -33,6 +33,15 @@ The exact comparison for late commits had four gaps of its own.
 
 A redirect exists only for the versions that the log had then. A late commit between two upgrades therefore counts as preceding the second one.
 
+Fresh and longer histories of the oracle then found four more gaps, which `model/regressions.rs` pins.
+
+| Gap | Fix |
+|---|---|
+| In a table whose redirects are too many to list, a copy returned under a logged delete | The written keys are also found against the new base |
+| In such a table, an equal copy replaced a removed one | Any further late commit makes the write conflict |
+| A merged branch counted as having checked a write that it had discarded | The write must be in effect there |
+| A source returned as the author had it, but had lost an update while it was absent | An amendment of a key compares all cells of its row |
+
 A parent that a late commit makes a migration filter out has no delete, so the guard did not look at a newer insert of its key. It now does for every table whose keys a migration can change.
 
 ## Options that were rejected

@@ -31,6 +31,7 @@ Since accepted losses are listed, an unattended `theirs` no longer stops a branc
 | An update under a discarded swap also took the earlier insert of its key | The writes that precede a discarded one lose only if no other cause can | Token seeds 541, 1040 |
 | An increment under a reused key took along an increment of the key's former row | A write that depends on a discarded one loses without the earlier writes of its key or cell | Token seeds 6218, 7898 |
 | A confirmation, or a repeated retraction, made a linked key lose all of its writes | Only a change of status does | Token seeds 1218, 3280 |
+| `ours` discarded an unrelated insert where a retired write should have refused it | A trial that another conflict ends does not show a cause | Command seed 3676 |
 | A reverted `KEEP` row returned, because the resolution that had moved it could not be delivered | A commit that amends an undeliverable one is undeliverable too | Command seeds 1435, 1865 |
 
 Two reported cases are what the rules specify, and did not change. The delete of a child and the decrement of its count are two operations, so a choice can discard only one.
@@ -75,6 +76,9 @@ and a discard can reveal a conflict that a later write had ended.
 
 The command model now records each cell that `--sql` assigns as a write with a receipt, which replaces the excuse for repeated values. A statement that repeats a value is not lost if a delete or a
 migration removes the row with that value. The model finds the commit of a stashed part in the log, so it no longer matches a listing by row and column alone.
+
+The token model then ran 12,000 seeds, of which 28 failed, and 27 of those pass now. The command model ran 3,700, of which 24 failed, and two of those pass now.
+The goal of 12,000 command seeds without a failure was missed. One seed in 200 fails because the rules let an unrelated migration change a conflict.
 
 ## Cost
 

@@ -18,10 +18,12 @@ The check of references skips a push whose commits descend from each other, and 
 A graft marks the arrival of a key change, which makes a later write to that key conflict. A reference conflicts if a graft among its ancestors has written the parent's key, unless its commit
 names a parent entry at or after the retirement. Its author then had the remote's row.
 
+For a copy without lineage, any write of a graft in the same merge that can select another source makes the writes and references of such authors conflict.
+
 ## Limits
 
-A graft of an earlier release has no such mark. Only `theirs` ends these conflicts, and the write must be repeated.
+A graft of an earlier release has no such mark. If another row with equal cells takes the key of a copy with lineage, no write shows that. Only `theirs` ends these conflicts, and the write must be repeated.
 
 ## Tests
 
-`migration/child_of_undeliverable_parent_passes_to_former_row` and `migration/delete_misses_row_that_undeliverable_commit_rekeyed`.
+`migration/child_of_undeliverable_parent_passes_to_former_row`, `migration/update_passes_to_copy_that_undeliverable_commit_replaced` and `migration/delete_misses_row_that_undeliverable_commit_rekeyed`.

@@ -10,6 +10,7 @@ use anabranch_table::{
 use anabranch_tree::Direction;
 
 use super::cell::{CellHeads, ColumnReference, DecodedWrite};
+use super::guard::PossibleSources;
 use super::inheritance::list_observed_sources;
 use super::row::RowMerger;
 use super::write_check::{TableWrite, WriteCheck};
@@ -28,6 +29,7 @@ impl WriteCheck<'_> {
         }
         if self.rows.reader.has_grafts(branch.get_first_position(SchemaVersion(2)))? {
             self.check_references(&mut conflicts)?;
+            self.check_untraced_copies(&mut conflicts)?;
         }
         let has_unseen_writes = self.find_unseen_position().is_some();
         for table in self.head.schema.tables.values() {
@@ -80,6 +82,55 @@ impl WriteCheck<'_> {
                                 Some(reference),
                                 None,
                             )?);
+                            break;
+                        }
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the conflicts of the incoming writes and references to copies without lineage, if an incoming
+    /// undeliverable commit may have selected other sources for their authors.
+    fn check_untraced_copies(&self, conflicts: &mut Vec<Conflict>) -> Result<()> {
+        let sources = PossibleSources::new(self, 0)?;
+        let grafts = self.entry.list_stamped_commits().filter_map(|(stamp, commit)| {
+            Some((stamp, commit.omitted_writes.iter().find(|it| sources.is_selecting(it))?.version))
+        });
+        let (grafts, schema) = (Vec::from_iter(grafts), &self.head.schema);
+        if grafts.is_empty() {
+            return Ok(());
+        }
+        for parent in sources.list_tables()?.into_iter().filter_map(|it| schema.get_table(it)) {
+            let references =
+                schema.list_references_to(parent.id).map(|(child, key)| (child, Some(key)));
+            for (table, reference) in references.chain([(parent, None)]) {
+                self.visit_written_keys(table.id, false, |key| {
+                    let copy = match reference {
+                        Some(reference) => self.find_base_parent(table, &key, reference)?,
+                        None => Some(RowId { table: table.id, key: key.clone() }),
+                    };
+                    let Some(copy) = copy.filter(|_| conflicts.len() < self.max_conflict_count)
+                    else {
+                        return Ok(());
+                    };
+                    let is_copy = self
+                        .rows
+                        .history
+                        .get_base_row(self.rows.branch, self.rows.version, &copy)?
+                        .is_some();
+                    let writes =
+                        self.list_heads(table, &key, reference, self.entry.first_position)?;
+                    for (write, (graft, version)) in itertools::iproduct!(&writes, &grafts) {
+                        if is_copy
+                            && (reference.is_some() || write.has_base_row())
+                            && write.stamp.descends_from(graft)
+                            && !self.is_acknowledged(graft, (table, write))?
+                            && !self.has_pulled_barrier(write, *version)?
+                        {
+                            conflicts.push(self.create_conflict(table, write, reference, None)?);
                             break;
                         }
                     }

@@ -38,8 +38,10 @@ impl WriteCheck<'_> {
         let mut conflicts = Vec::new();
         let positions = &(self.entry.first_position..self.entry.get_end_position());
         let input_changes = &OnceCell::new();
-        // A write to a row that is absent has an existence conflict.
-        for redirect in redirects.iter().filter(|it| it.scope != RedirectScope::Removed) {
+        // A write to a row that is absent has an existence conflict, but an insert can have taken its key.
+        for redirect in
+            redirects.iter().filter(|it| it.scope != RedirectScope::Removed || it.key.is_some())
+        {
             self.check_redirect(
                 PlacedRedirect { redirect, positions, input_changes },
                 &mut conflicts,

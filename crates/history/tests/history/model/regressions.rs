@@ -96,3 +96,8 @@ super::pin_histories! {
     returning_source_has_lost_the_update_that_the_author_of_a_copy_had:
         HOSTILE 202279 [2, 3, 5, 7, 23, 29, 30, 31, 32, 33, 39, 49, 54, 56, 62, 64];
 }
+
+super::pin_histories! {
+    insert_takes_the_key_of_a_removed_copy_under_a_newer_update:
+        HOSTILE 302155 [2, 8, 32, 36, 40, 42, 47];
+}

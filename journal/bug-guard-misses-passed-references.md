@@ -2,7 +2,7 @@
 
 ## Who found it
 
-[The oracle](merge-oracle.md), in 19 of 64,000 histories, and in three more of later searches. Its report printed one history for each kind of failure, so several causes looked like one.
+[The oracle](merge-oracle.md), in 19 of 64,000 histories, and in four more of later searches. Its report printed one history for each kind of failure, so several causes looked like one.
 Minimizing every failing history separated them within minutes.
 
 ## How it showed
@@ -20,6 +20,7 @@ A merge succeeded, and a child had another parent than its author meant, or a la
 | Hostile 19364, 13945, 31430 and 201951 | A row consisted of a late insert or reinsert and an equal newer one. Discarding the late insert went unnoticed, although within one version it conflicts | `has_lost_joined_insert` |
 | Hostile 37256 | A late commit reopened an issue, so that a cleanup kept a link. The link had no incoming write, and passed to another parent through a newer swap | A reference is also checked if its base value is new |
 | Hostile 35656, 26519 and 35449 | A late commit gave a note another parent, which took the former parent's content key or which a cleanup dropped. The computed cell was unchanged, so a newer update overwrote it | An unseen older update of a reference conflicts with a newer update, whatever the migration computes |
+| Hostile 300311 | A merged log counted as having accepted a reference although its cleanup had dropped the child, which a late commit of the other log had kept | That log must have had every write to the older versions |
 | Hostile 202405 | Two equal inserts referred to different ranked copies, and an update of one superseded both references | Such inserts conflict if an author may lack a late commit |
 
 The oracle had shared the error of hostile 35656. Its rule for converted references had been copied from the engine, and only the checker, which follows tokens, objected.

@@ -170,7 +170,7 @@ impl RowMerger<'_> {
     }
 
     /// Returns whether `commit` includes every write to the older versions, and so had the present base.
-    fn has_all_older_writes(&self, commit: &Stamp) -> bool {
+    pub(super) fn has_all_older_writes(&self, commit: &Stamp) -> bool {
         let branch = self.reader.branch;
         // Each commit of a log that only now reaches this version writes to an older one.
         let end_position = if self.version > branch.get_version() {

@@ -31,8 +31,17 @@ use self::generator::{Generator, Mix};
 use self::world::{Statistics, World};
 
 /// The histories that `journal/bug-open-oracle-histories.md` describes, each with the kind of its failure.
-const EXPECTED_FAILURES: &[(Mix, u64, &str)] =
-    &[(Mix::HOSTILE, 10645, "Theirs cannot win a branch merge although it has the newest version")];
+const EXPECTED_FAILURES: &[(Mix, u64, &str)] = &[
+    (Mix::HOSTILE, 2200, "the engine has a false Migration conflict in a reordered log"),
+    (Mix::HOSTILE, 2548, "Ours cannot win a pull although it has the newest version"),
+    (Mix::HOSTILE, 10645, "Theirs cannot win a branch merge although it has the newest version"),
+    (Mix::HOSTILE, 15456, "the engine has a false Moved conflict in a branch merge"),
+    (Mix::HOSTILE, 33892, "the engine has a false ReusedKey conflict in a push"),
+    (Mix::HOSTILE, 71452, "the engine misses a conflict of the rule 'migration'"),
+    (Mix::HOSTILE, 75029, "the engine misses a conflict of the rule 'base row'"),
+    (Mix::HOSTILE, 307196, "the engine misses a conflict of the rule 'reference'"),
+    (Mix::RESOLUTIONS, 17702, "the engine has a false Cell conflict in a push"),
+];
 
 const ACTION_COUNT: u64 = 50;
 const MAX_PRINTED_FAILURE_COUNT: usize = 100;
@@ -50,8 +59,9 @@ fn run_steps(seed: u64, mix: &Mix, steps: &[u64]) -> (World, Option<String>) {
 
 /// Defines a test for each minimized history, given by its mix, its seed and its remaining steps.
 macro_rules! pin_histories {
-    ($($name:ident: $mix:ident $seed:literal $steps:expr;)*) => {$(
+    ($($(#[$attribute:meta])* $name:ident: $mix:ident $seed:literal $steps:expr;)*) => {$(
         #[test]
+        $(#[$attribute])*
         fn $name() {
             let (world, message) = super::run_steps($seed, &super::Mix::$mix, &$steps);
             assert_eq!(message, None, "{}", world.trace.join("\n"));

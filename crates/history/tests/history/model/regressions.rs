@@ -61,6 +61,8 @@ super::pin_histories! {
         LATE_MOVES 15095 [9, 11, 19, 21, 40, 46, 47];
     cleanup_drops_a_row_that_a_late_commit_has_only_moved:
         LATE_MOVES 16510 [0, 4, 9];
+    merged_log_does_not_accept_a_reference_that_its_base_lacked:
+        HOSTILE 300311 [5, 24, 25, 30, 33, 35, 42];
     deletes_of_joined_inserts_together_had_an_update:
         SHORT_WINDOWS 1646 [1, 2, 8, 9, 10, 14, 15, 16, 18, 23];
 }
@@ -100,4 +102,11 @@ super::pin_histories! {
 super::pin_histories! {
     insert_takes_the_key_of_a_removed_copy_under_a_newer_update:
         HOSTILE 302155 [2, 8, 32, 36, 40, 42, 47];
+}
+
+// An open difference, which `journal/bug-open-oracle-histories.md` describes.
+super::pin_histories! {
+    #[should_panic(expected = "the engine misses a conflict of the rule 'undone'")]
+    choice_keeps_a_moved_copy_against_a_concurrent_revert:
+        HOSTILE 200306 [6, 7, 14, 15, 21, 41, 47, 48, 49, 50, 53, 55, 61, 63, 65, 76, 81, 82, 87, 91, 92, 101, 105];
 }

@@ -151,7 +151,10 @@ impl ReferenceCheck<'_> {
             return Ok(false);
         }
         let child_writes = paths.list_writes(child)?;
-        Ok(logs.iter().any(|log| {
+        // A log that lacked a late commit may have had other base rows.
+        let mut logs =
+            logs.iter().filter(|log| child.version.0 <= 1 || paths.rows.has_all_older_writes(log));
+        Ok(logs.any(|log| {
             !child_writes
                 .iter()
                 .chain(parent_writes)

@@ -14,6 +14,7 @@ inferred the causes from them.
 | 192 | A delete conflicts with a delete and a reinsert, but merges with them if a migration precedes the reinsert |
 | 966 | A choice against a `MAX` cell discards a later write to it only if that has the same schema version |
 | 1344 | A conflict that a later delete has made obsolete is reported only if a migration precedes that delete |
+| `SEED_9102` | A discarded update of the winning side returns only if a migration separates it from the other updates of its row |
 
 Three failures are errors of the models, and the rows are right in each.
 
@@ -47,4 +48,4 @@ None.
 
 ## Tests
 
-`commands_that_meet_open_bugs_still_fail`.
+`commands_that_meet_open_bugs_still_fail` and `an_undone_move_still_depends_on_an_unrelated_migration`.

@@ -14,6 +14,7 @@ two scripts on outages, or the two tests of an undeliverable parent.
 | The token model | A resolution of uncommitted changes is optional, so its writes may be present or absent. So is a stashed write whose row a listing names in the commit after it |
 | The command model | Its ledger excuses a late delete against a newer reinsert, a delete that cancels an insert, and a delete under another key, as the rules do. A `--sql` write that repeats a value counts as seen by every author of a newer version who had that value, and a NULL by every such author |
 | The command model's user | An abandoned branch merge counts as a success. After six equal `--sql` scripts, or a refusal with that hint, it chooses a side, so statements that never end a conflict pass |
+| `an_undone_move_still_depends_on_an_unrelated_migration` | Its inverse passed on 0.2.0 |
 | `history/simulation` | It accepts extra conflicts on amended, changed and reused keys. Its 17 pinned seeds draw other histories now |
 | Ten tests in `resolution_children`, `replaced_parents` and `late_redirects` | They assert the listing, but no longer run an unattended choice |
 | `undo::abort_of_an_unrelated_migration_changes_no_row`, `remote/recover_refuses_published_conversion` and the controls of two migration scripts | They accept more than one path |

@@ -208,7 +208,7 @@ impl Choice<'_> {
             let mut trial = self.resolution.clone();
             trial.discard_writes(self.sides, self.get_loser(), &discards.cloned().collect_vec())?;
             let conflicts = self.run_trial(trial, open[0].1.conflict)?;
-            let by_row = conflicts.iter().flatten().into_group_map_by(|it| it.rows.first());
+            let by_row = conflicts.iter().into_group_map_by(|it| it.rows.first());
             for (count, search) in open {
                 let Conflict { version, kind, rows, columns, .. } = search.conflict;
                 let rows = rows.iter().map(Some).chain(rows.is_empty().then_some(None));
@@ -216,9 +216,7 @@ impl Choice<'_> {
                     (other.version, other.kind) == (*version, *kind)
                         && (*kind != ConflictKind::Check || other.columns == *columns)
                 };
-                match conflicts.is_none()
-                    || rows.filter_map(|row| by_row.get(&row)).flatten().any(is_same)
-                {
+                match rows.filter_map(|row| by_row.get(&row)).flatten().any(is_same) {
                     true => search.min_count = count + 1,
                     false => search.sufficient_count = Some(count),
                 }
@@ -227,16 +225,16 @@ impl Choice<'_> {
     }
 
     /// Returns the conflicts of the merge with `trial`. Those that end the merge before it reaches
-    /// `sought` are decided first, as far as they name their causes. Returns `None` if one of them remains.
-    fn run_trial(&self, mut trial: Resolution, sought: &Conflict) -> Result<Option<Vec<Conflict>>> {
+    /// `sought` are decided first, as far as they name their causes.
+    fn run_trial(&self, mut trial: Resolution, sought: &Conflict) -> Result<Vec<Conflict>> {
         loop {
             let Some(Conflicted { conflicts, branch: Some(branch), .. }) =
                 merge_trial(self.sides.merge, &trial)?
             else {
-                return Ok(Some(Vec::new()));
+                return Ok(Vec::new());
             };
             if conflicts.iter().any(|conflict| get_merge_step(conflict) >= get_merge_step(sought)) {
-                return Ok(Some(conflicts));
+                return Ok(conflicts);
             }
             let rows = self.sides.merge.history.get_head_at(&branch, conflicts[0].version)?;
             let choice = Choice { resolution: &trial, ..*self };
@@ -250,7 +248,7 @@ impl Choice<'_> {
             if trial.apply_decisions(self.sides, self.winner, &decided)?.is_empty()
                 && trial.accepted_consequences.len() == accepted_count
             {
-                return Ok(None);
+                return Ok(conflicts);
             }
         }
     }

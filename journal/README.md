@@ -6,6 +6,7 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 
 ## Open
 
+- [A losing delete does not restore a child that it reached through a parent of the same commit](bug-open-child-of-transient-parent.md)
 - [A conflict that a much later commit has removed is reported](bug-open-conflict-of-first-request.md)
 - [A copy of a disk image replaces its original's record](bug-open-disk-image-replaces-clone-record.md)
 - [The memory of a pull grows with the unpushed commits](bug-open-long-backlog-memory.md)
@@ -20,8 +21,6 @@ Each of these names a script that is still expected to fail.
 
 - [A violation that a newer version has corrected is a conflict (open)](bug-corrected-violation.md)
 - [Two appends became one if a separate query had computed their key](bug-key-from-query-fuses.md)
-- [A child passes to another row without a primary key after a retraction](bug-keyless-parent-is-replaced-after-retraction.md)
-- [A newer write passed to another row of a ranked copy](bug-ranked-copy-passes-to-other-row.md)
 - [`ours` gave a child to the row that replaced its parent at a retired version](bug-retired-cascade-gives-child-to-new-parent.md)
 - [The upgrade from 0.1.0 waits for a voter that is down](bug-upgrade-from-first-release-needs-all-voters.md)
 
@@ -39,7 +38,7 @@ These are fixed, unless their file says otherwise.
 - [A foreign key action outlived the delete that caused it](bug-actions-without-cause.md)
 - [`add-node` accepted another spelling of a member's address](bug-add-node-accepts-alias.md)
 - [Deletes conflicted across a migration although no side had the row](bug-agreeing-deletes-conflict-across-migration.md)
-- [`--as-of` fails for some commits after an irreproducible migration](bug-as-of-after-irreproducible-migration.md)
+- [`--as-of` failed for some commits after an irreproducible migration](bug-as-of-after-irreproducible-migration.md)
 - [The version control tables ignored `--as-of`](bug-as-of-system-tables.md)
 - [A backfilled count omitted a row that won against a retired delete](bug-backfill-omits-row-after-retirement.md)
 - [A backup changed its hard-linked copy](bug-backup-changes-hard-linked-copy.md)
@@ -106,12 +105,6 @@ These are fixed, unless their file says otherwise.
 - [A copy's collection removed its original's unpushed commits](bug-copied-link-to-moved-store.md)
 - [Uncommitted writes of a restored clone applied twice](bug-copied-uncommitted-writes-apply-twice.md)
 - [A copy without lineage passed to another row where no redirect showed it](bug-copy-passes-without-redirect.md)
-- [A copy passed to another row if no window function selected it](bug-selected-copy-passes-to-other-row.md)
-- [Identical rows lost a late insert, or survived a revert](bug-identical-rows-lose-writes.md)
-- [A child or a delete missed the row that an undeliverable commit had given its key](bug-writes-after-undeliverable-key-change.md)
-- [Two deletes of one key conflict although both leave no row](bug-deletes-of-one-key-conflict.md)
-- [Writes of earlier releases redirected a concurrent write](bug-writes-of-earlier-releases-redirect-write.md)
-- [Four generated histories differed from their oracle](bug-generated-histories.md)
 - [A copy of a clone raced with the automatic collection](bug-copy-races-with-automatic-gc.md)
 - [A copied clone with a read token could never discard its commit](bug-copy-with-read-token-cannot-reset.md)
 - [A CSV file with one named column kept its delimiters](bug-csv-header-with-one-name.md)
@@ -126,6 +119,7 @@ These are fixed, unless their file says otherwise.
 - [A deleted child was subtracted twice from a migrated count](bug-deleted-orphan-subtracted-twice.md)
 - [A deleted upstream branch gave an error without a hint](bug-deleted-upstream-has-no-hint.md)
 - [Two deletes of different identical rows counted once](bug-deletes-of-identical-late-inserts-count-once.md)
+- [Two deletes of one key conflict although both leave no row](bug-deletes-of-one-key-conflict.md)
 - [Deletes at two versions hid a reinsert across a REKEY](bug-deletes-of-two-versions-miss-reinsert.md)
 - [A prepared statement changed its result type without saying so](bug-described-result-types.md)
 - [A paused reader of a diff blocked garbage collection](bug-diff-reader-guard.md)
@@ -158,7 +152,9 @@ These are fixed, unless their file says otherwise.
 - [The marks of former keys did not tell which keys had changed rows](bug-former-key-marks.md)
 - [A frozen database accepted upgrades and retirements](bug-frozen-upgrade.md)
 - [`gc` failed after a successful repair](bug-gc-fails-after-repair.md)
+- [Four generated histories differed from their oracle](bug-generated-histories.md)
 - [A graft caused conflicts after the recovery was complete](bug-graft-causes-false-conflict.md)
+- [The guard missed references that had passed to another parent](bug-guard-misses-passed-references.md)
 - [A copy with hard links wrote to the original's state](bug-hard-linked-copy.md)
 - [A choice undid a delete that no conflict had named](bug-hidden-delete-is-undone.md)
 - [Row history showed a reverted insert as an update](bug-history-after-bulk-write.md)
@@ -166,6 +162,7 @@ These are fixed, unless their file says otherwise.
 - [A value that was read from `anabranch_history` lost an update](bug-history-read-is-not-recorded.md)
 - [The history of a row showed a value that the row never had](bug-history-shows-inverted-write.md)
 - [A voter whose disk hung kept a rebooted voter out](bug-hung-disk-blocks-rebooted-voter.md)
+- [Identical rows lost a late insert, or survived a revert](bug-identical-rows-lose-writes.md)
 - [A late identical row stalled its sync across a rekey and a move](bug-identical-rows-through-two-migrations.md)
 - [An import from a pipe blocked its producer](bug-import-blocks-producer.md)
 - [An import dropped a table that was named like the storage of an index](bug-import-drops-table-named-like-index-storage.md)
@@ -189,6 +186,7 @@ These are fixed, unless their file says otherwise.
 - [A key update and the other cells of its row lost together](bug-key-update-takes-other-cells.md)
 - [Key updates inside a bulk write merged as plain writes](bug-key-updates-in-bulk-write.md)
 - [The check of a parent without a primary key compared unrelated rows](bug-keyless-parent-check-reads-unrelated-deletes.md)
+- [A child passes to another row without a primary key after a retraction](bug-keyless-parent-is-replaced-after-retraction.md)
 - [A child passes to another row of a table without a primary key](bug-keyless-parent-is-replaced.md)
 - [A migration's join had no limit on a node](bug-large-join-has-no-limit.md)
 - [A late commit evaluated a step once for each of its rows](bug-late-commit-evaluates-step-for-each-row.md)
@@ -275,6 +273,7 @@ These are fixed, unless their file says otherwise.
 - [A push left a clone with only the local rows of a claim](bug-push-settles-part-of-claim.md)
 - [The shape of a query hid the source of a copy](bug-query-shape-hides-untraced-copy.md)
 - [A `RANGE` frame ignored its offset over times](bug-range-frame-over-times.md)
+- [A newer write passed to another row of a ranked copy](bug-ranked-copy-passes-to-other-row.md)
 - [A read of a dropped column broke later writes](bug-read-of-dropped-column.md)
 - [Reads were lost when a row was replaced or changed its key](bug-reads-of-moved-rows.md)
 - [A record whose sync had failed counted as durable after a kill](bug-record-trusted-after-failed-sync.md)
@@ -380,6 +379,7 @@ These are fixed, unless their file says otherwise.
 - [A second resolution against a retired delete discarded the first one's writes](bug-second-restoration-after-retirement.md)
 - [A second forced retirement dropped a commit without naming it](bug-second-retirement-drops-commit.md)
 - [A second `resolve --sql` stored a wrong counter](bug-second-sql-resolution-miscounts-counter.md)
+- [A copy passed to another row if no window function selected it](bug-selected-copy-passes-to-other-row.md)
 - [A row that only ranked the copied row counted as its source](bug-selecting-row-counts-as-source.md)
 - [A second separation of identical inserts undid a revert](bug-separation-undoes-revert.md)
 - [A losing delete undid an assignment beside its SET DEFAULT action](bug-set-default-undoes-assignment.md)
@@ -430,6 +430,7 @@ These are fixed, unless their file says otherwise.
 - [One connection's switch redirected another's writes](bug-switch-redirects-other-connection.md)
 - [A recomputed switch never happened under load](bug-switch-starves-at-push-limit.md)
 - [A sync after a partial recovery dropped the only copy of older commits](bug-sync-after-partial-recovery.md)
+- [`sync --migrate` hid the loss of a claim](bug-sync-migrate-hides-lost-claim.md)
 - [A sync of an older clone removed its own commit from its rows](bug-sync-removes-own-late-commit.md)
 - [Text was compared with a BLOB, or in a set operation, without conversion](bug-text-beside-typed-values.md)
 - [A lossless conversion of text lost digits](bug-text-conversion-loses-digits.md)
@@ -480,5 +481,7 @@ These are fixed, unless their file says otherwise.
 - [A voter stayed without a witness after a write error](bug-witness-is-not-restored.md)
 - [The witness on a former host hid a rollback](bug-witness-of-former-host.md)
 - [A write discards the resolutions of an unfinished merge](bug-write-discards-partial-resolution.md)
+- [A child or a delete missed the row that an undeliverable commit had given its key](bug-writes-after-undeliverable-key-change.md)
 - [An undone delete restored its row with the wrong cells and children](bug-writes-behind-undone-deletes.md)
+- [Writes of earlier releases redirected a concurrent write](bug-writes-of-earlier-releases-redirect-write.md)
 - [Updates of and references to two identical late inserts go to one row](bug-writes-to-identical-late-inserts-share-row.md)

@@ -37,7 +37,7 @@ The price is disclosure. The remote sees the text of statements that miss, and u
 `fleet sandboxes` runs each command as a process, with TLS, through a proxy that adds 30 ms. It does not model bandwidth or TCP's slow start. Round trips include the two of each
 connection's handshakes.
 
-These counts are from 500 sandboxes at 240,000 rows, through two upgrades. The machine was too busy for timings.
+These counts are from 500 sandboxes at 240,000 rows, through two upgrades.
 
 | Step | Round trips, p50 and p99 | kB, p50 and p99 |
 |---|---|---|
@@ -57,3 +57,18 @@ The first proxy had four threads for each connection. At about 200 connections a
 suspected first, but their stacks showed every thread idle. With the proxy on four shared threads, the same load passed.
 
 The first design had the clone name its roots to find the part of its log that the remote has. Only a remote records a token for a commit, so the entries show that by themselves.
+
+## Latency
+
+These are three runs of `fleet sandboxes --rate 60000 --lifetime 20` at 9975c467, with seeds 1 to 3, on one idle machine with 32 AMD EPYC cores. Each has 6 million rows, three nodes and
+2,000 sandboxes, of which about 330 are alive at a time, and passes two upgrades. The third also kills the leader. Every answer was right.
+
+| Step, ms | Samples | p50 | p99 | Maximum |
+|---|---|---|---|---|
+| Empty directory until an acknowledged claim | 2,000 | 427, 439, 454 | 1,035, 1,696, 1,678 | 1,623, 2,829, 2,671 |
+| Commit of 2 to 5 rows | 8,000 | 175, 176, 177 | 269, 599, 434 | 840, 1,096, 790 |
+| Sync | About 7,350 | 111, 111, 112 | 758, 926, 1,418 | 1,299, 1,902, 1,739 |
+| Upgrade until ten pending commits are acknowledged | About 650 | 522, 969, 459 | 1,659, 2,485, 3,206 | 1,774, 2,590, 3,367 |
+
+The medians are mostly round trips, and the start's p99 of 66 to 166 kB is far below its target of 2 MB. The p99 of the start and of the upgrade miss their target of 1 s. The p99 of a sync has only
+three or four round trips, so its tail is not the network. It was not profiled; the nodes build the migrations on the same cores and disk as the sandboxes, which is the first thing to rule out.

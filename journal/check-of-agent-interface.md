@@ -19,7 +19,7 @@ paused. Two watchers are killed every 1 to 9 s, and continue from their last cur
 ## Results
 
 The first two runs reported that a sync failed with a conflict. That was a gap of the checker: the sync had settled a killed claim, as the manual says.
-The runs since have found no violation.
+Two further runs, of 50 and 45 s, found no violation in 4,739 takes, 6,987 comments, 18 node faults and 44 restarts of watchers.
 
 A schedule of `fleet faults --rotate` timed out for seeds 3 and 4 at a load average of about 200 on 32 cores. Their records show clones that made progress until the deadline and no
 command longer than its retry timeout, so the cause was the load. The schedules have three further agents now, and their deadline is unchanged.

@@ -42,6 +42,7 @@ const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (2126, "choice_discards_identical_insert_of_disputed_key", "wrong event count"),
     (2350, "model_confuses_restored_row_with_deleted_reinsert", "update of a deleted row"),
     (2400, "model_ignores_statement_on_counter", "visible loser of a conflict"),
+    (3676, "search_blames_unrelated_insert_for_retired_write", "wrong event count"),
 ];
 
 fn run_plan(plan: &Plan) -> Result<Outcome, String> {

@@ -241,6 +241,7 @@ These are fixed, unless their file says otherwise.
 - [A branch kept its own result of a migration after merging main](bug-offline-branch-keeps-other-migration-result.md)
 - [Offline, `origin/main` lacked the clone's own acknowledged push](bug-offline-remote-revision-is-stale.md)
 - [A local table read as empty on a branch of an older version](bug-older-branch-lacks-local-rows.md)
+- [A cell that had won at an older version could not lose at a newer one](bug-opposite-choices-at-two-versions.md)
 - [`ours` against an opposite resolution restores a parent without its child](bug-opposite-resolutions-of-cascade.md)
 - [Opposite resolutions discarded the writes of both sides](bug-opposite-resolutions.md)
 - [A commit did not tell which row a key update had moved](bug-origin-of-moved-row.md)

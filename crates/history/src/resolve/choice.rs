@@ -156,6 +156,16 @@ impl Resolution {
             if decision.targets.iter().any(|it| discarded.contains(it) && !own.contains(it)) {
                 continue;
             }
+            // A cell that has won at an older version can still lose to a newer write.
+            for target in own.into_iter().filter(|it| it.version < conflict.version) {
+                if conflict.kind == ConflictKind::Cell
+                    && target.column.is_some()
+                    && let Some(restore) = self.restores.get_mut(target)
+                    && restore.operation_index.is_none()
+                {
+                    restore.loser = None;
+                }
+            }
             discarded.extend(self.discard_writes(sides, loser, &decision.discards)?);
         }
         for target in decided.iter().flat_map(|(_, decision)| &decision.targets) {

@@ -20,7 +20,7 @@ use crate::{
 /// The decision on one key or cell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Restore {
-    /// The side of `discarded_commits`.
+    /// The side that has lost the last choice.
     pub loser: Option<Side>,
     /// The commits whose write or amendment of the target has lost, in order.
     pub discarded_commits: Vec<CommitId>,

@@ -1,4 +1,4 @@
-//! Error codes, hash identifiers, the versioned record encoding and the user's directories.
+//! Error codes, hash identifiers, the versioned record encoding, the user's directories and timers.
 
 mod codec;
 mod environment;
@@ -6,6 +6,7 @@ mod error_code;
 mod extension;
 mod hash;
 mod metered;
+mod timing;
 mod varint;
 
 pub use codec::{
@@ -14,4 +15,5 @@ pub use codec::{
 pub use environment::{UserDirectory, get_variable};
 pub use error_code::ErrorCode;
 pub use hash::{HASH_LENGTH, Hasher, ParseHashError, compute_hash, format_hash, parse_hash};
+pub use timing::{Timer, Timing, WaitCause, Waits, record_wait};
 pub use varint::{read_varint, write_varint};

@@ -35,6 +35,9 @@ pub struct CommandLine {
     /// Print exactly one JSON object, also on failure
     #[arg(long, global = true, overrides_with = "json", help_heading = GLOBAL)]
     pub json: bool,
+    /// Print where the time went to stderr, as one line of JSON
+    #[arg(long, global = true, overrides_with = "timing", help_heading = GLOBAL)]
+    pub timing: bool,
     /// When to use color
     #[arg(long, global = true, value_name = "WHEN", default_value = "auto", help_heading = GLOBAL)]
     pub color: ColorChoice,

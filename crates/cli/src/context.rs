@@ -1,10 +1,11 @@
 //! What every command receives: the global options, the output, and the way to its clone or remote.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anabranch_base::ErrorCode;
+use anabranch_base::{ErrorCode, Timer};
 use anabranch_client::{ClientFactory, GarbageCollector, Options, Repository};
 use anabranch_protocol::{ClientOptions, RemoteClient};
 
@@ -21,6 +22,7 @@ pub struct Context {
     /// The handles that the shell's subcommands open later are not kept, and so close their files.
     first_repository: OnceLock<Repository>,
     collections: Arc<BackgroundCollections>,
+    timer: Option<Timer>,
     /// The `ANABRANCH_AUTHOR` of a forwarded command.
     pub author: Option<String>,
     /// Supplies the credentials and the connections of a forwarded command.
@@ -36,6 +38,7 @@ impl Context {
             silence_timeout: command_line.silence_timeout,
             first_repository: OnceLock::new(),
             collections: Arc::default(),
+            timer: command_line.timing.then(Timer::start),
             author: None,
             client_factory: None,
             output: Output::new(command_line.json, command_line.color),
@@ -77,6 +80,10 @@ impl Context {
         let has_written = self.first_repository.get().is_some_and(Repository::has_written);
         let status = self.output.finish(result, has_written);
         self.collections.wait_for_stable_clone();
+        if let Some(timer) = self.timer.take() {
+            let line = format!("{}\n", serde_json::json!({ "timing": timer.stop() }));
+            std::io::stderr().write_all(line.as_bytes()).ok();
+        }
         status
     }
 

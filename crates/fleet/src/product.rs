@@ -5,6 +5,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use anabranch_base::Timing;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use serde::de::DeserializeOwned;
@@ -32,6 +33,8 @@ pub struct Response {
     pub end: u64,
     pub outcome: Outcome,
     pub json: Value,
+    /// The output of `--timing`.
+    pub timing: Option<Timing>,
 }
 
 impl Response {
@@ -120,7 +123,7 @@ impl Product {
             Some(Interruption::Kill { .. }) if is_killed => Outcome::Killed,
             _ => classify_output(&output, &json),
         };
-        Ok(Response { start, end, outcome, json })
+        Ok(Response { start, end, outcome, json, timing: parse_timing(&output.stderr) })
     }
 
     /// Runs a command that must succeed, and parses its output.
@@ -176,6 +179,14 @@ impl Product {
 pub fn find_copy_warning(stderr: &[u8]) -> Option<String> {
     let text = String::from_utf8_lossy(stderr);
     text.lines().find(|line| line.contains("copied schema version")).map(str::to_owned)
+}
+
+fn parse_timing(stderr: &[u8]) -> Option<Timing> {
+    let last_line = stderr.trim_ascii_end().rsplit(|&byte| byte == b'\n').next()?;
+    serde_json::from_value(
+        serde_json::from_slice::<Value>(last_line).ok()?.get_mut("timing")?.take(),
+    )
+    .ok()
 }
 
 fn classify_output(output: &Output, json: &Value) -> Outcome {

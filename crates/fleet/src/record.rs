@@ -78,6 +78,8 @@ pub struct SyncOutput {
     pub resolved_conflict_count: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<anabranch_base::Timing>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

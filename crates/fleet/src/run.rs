@@ -36,12 +36,16 @@ pub struct AgentOptions {
     /// Create the first shared store as a hard-link copy of this one, instead of downloading it
     #[arg(long, value_name = "DIRECTORY")]
     seed_store: Option<PathBuf>,
+    /// Record where the time of each sync goes, for benchmarks/time_table.py
+    #[arg(long = "timing")]
+    has_timing: bool,
 }
 
 impl AgentOptions {
     fn apply_to(&self, config: HostConfig) -> HostConfig {
         HostConfig {
             process_count: self.process_count,
+            has_timing: self.has_timing,
             links_stores: self.links_stores,
             seed_store: self.seed_store.clone(),
             ..config

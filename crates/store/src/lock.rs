@@ -8,6 +8,8 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anabranch_base::{WaitCause, record_wait};
+
 use crate::{File, LockMode};
 
 const POLL_INTERVALS: RangeInclusive<Duration> =
@@ -64,6 +66,7 @@ pub fn poll_until_some<T, E>(
         if let Some(value) = attempt()? {
             return Ok(value);
         }
-        std::thread::sleep((start.elapsed() / 8).clamp(*intervals.start(), *intervals.end()));
+        let delay = (start.elapsed() / 8).clamp(*intervals.start(), *intervals.end());
+        record_wait(WaitCause::Lock, || std::thread::sleep(delay));
     }
 }

@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use anabranch_base::{WaitCause, record_wait};
 use bytes::Bytes;
 use rustix::net::RecvFlags;
 use rustls::{ClientConnection, StreamOwned};
@@ -35,7 +36,8 @@ impl BlockingConnection {
     ) -> Result<Self, TransportError> {
         let limits =
             TimeLimits { deadline: Some(deadline), silence_timeout: options.silence_timeout };
-        let mut socket = Socket { stream: connect_socket(address, options, limits)?, limits };
+        let stream = record_wait(WaitCause::Remote, || connect_socket(address, options, limits))?;
+        let mut socket = Socket { stream, limits };
         let preamble = Preamble { channel: Channel::Client, uses_tls: options.tls.is_some() };
         let mut unsent_handshake = Vec::new();
         let stream = if let Some(tls) = &options.tls {
@@ -76,7 +78,7 @@ impl BlockingConnection {
             return Err(error.clone());
         }
         self.stream.get_mut().get_socket().limits.deadline = Some(deadline);
-        let result = match self.send_request(request) {
+        let result = record_wait(WaitCause::Remote, || match self.send_request(request) {
             Ok(()) => self.receive_response(),
             // The server may have closed the connection with a reason, which is more useful.
             Err(error @ TransportError::Io(_)) => match self.receive_response() {
@@ -84,7 +86,7 @@ impl BlockingConnection {
                 _ => Err(error),
             },
             Err(error) => Err(error),
-        };
+        });
         self.failure = result.as_ref().err().cloned();
         result
     }

@@ -39,6 +39,8 @@ pub struct HostConfig {
     pub process_count: u32,
     /// Whether further shared stores are hard-link copies of the first.
     pub links_stores: bool,
+    /// Whether syncs run with `--timing`, which earlier releases lack.
+    pub has_timing: bool,
     /// A store of which the first shared store is a hard-link copy.
     pub seed_store: Option<PathBuf>,
     /// Whether to compare a killed and resumed migration with a clean one during the run.
@@ -70,6 +72,7 @@ impl HostConfig {
             work_directory: directories.work.path().to_owned(),
             output_directory: directories.output.clone(),
             links_stores: false,
+            has_timing: false,
             seed_store: None,
             interrupts_migration: false,
             verifies_reads: false,

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use super::HostConfig;
 use crate::product::{BULK_TIMEOUT, Interruption, Product, Response, get_first_cell};
 use crate::record::{
-    MigrateOutput, Observation, Operation, Outcome, Record, Recorder, Status, SyncCause,
+    MigrateOutput, Observation, Operation, Outcome, Record, Recorder, Status, SyncCause, SyncOutput,
 };
 use crate::time::{MILLISECOND, get_time, retry_until};
 use crate::workload::conflicts::Policy;
@@ -23,6 +23,7 @@ pub struct RecordedClone<'a> {
     timeout: u64,
     verifies_reads: bool,
     is_lazy: bool,
+    has_timing: bool,
 }
 
 impl<'a> RecordedClone<'a> {
@@ -35,9 +36,19 @@ impl<'a> RecordedClone<'a> {
         version: u32,
     ) -> Self {
         let product = product.with_clone_directory(&config.get_clone_directory(index));
-        let HostConfig { command_timeout: timeout, verifies_reads, .. } = *config;
+        let HostConfig { command_timeout: timeout, verifies_reads, has_timing, .. } = *config;
         let is_lazy = config.workload.is_lazy(index);
-        Self { index, version, product, policy: None, recorder, timeout, verifies_reads, is_lazy }
+        Self {
+            index,
+            version,
+            product,
+            policy: None,
+            recorder,
+            timeout,
+            verifies_reads,
+            is_lazy,
+            has_timing,
+        }
     }
 
     fn record_response(&self, response: Response, operation: Operation) -> Result<Outcome> {
@@ -88,9 +99,11 @@ impl<'a> RecordedClone<'a> {
     ) -> Result<Outcome> {
         self.record_intent(|| Operation::Sync { cause, output: None })?;
         let mut arguments = vec!["sync"];
+        arguments.extend(self.has_timing.then_some("--timing"));
         arguments.extend(self.policy.iter().flat_map(|it| ["--on-conflict", it.get_name()]));
         let mut response = self.product.run_command(&arguments, self.timeout, interruption)?;
-        let output = response.parse_output();
+        let output =
+            response.parse_output().map(|output| SyncOutput { timing: response.timing, ..output });
         self.record_response(response, Operation::Sync { cause, output })
     }
 
@@ -185,6 +198,7 @@ impl<'a> RecordedClone<'a> {
             end: get_time(),
             outcome: Outcome::Success,
             json: Default::default(),
+            timing: None,
         };
         self.record_response(response, Operation::FinalStatus(status)).map(drop)
     }

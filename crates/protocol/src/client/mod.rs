@@ -12,7 +12,7 @@ mod sync;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use anabranch_base::{DecodeError, ErrorCode, Record, decode_message};
+use anabranch_base::{DecodeError, ErrorCode, Record, WaitCause, decode_message, record_wait};
 use anabranch_transport::{BlockingConnection, ClientTls, ConnectOptions, TransportError};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -273,7 +273,8 @@ impl RemoteClient {
             }
             if attempt_count % self.url.get_addresses().len().max(2) == 0 {
                 let delay = compute_retry_delay(elapsed).mul_f64(rand::random_range(0.5..1.5));
-                std::thread::sleep(delay.min(self.retry_timeout - elapsed));
+                let delay = delay.min(self.retry_timeout - elapsed);
+                record_wait(WaitCause::Remote, || std::thread::sleep(delay));
             }
         };
         Err(error.with_delivery(has_unanswered_attempt))

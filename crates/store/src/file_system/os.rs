@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
+use anabranch_base::{WaitCause, record_wait};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use xxhash_rust::xxh3::xxh3_64;
@@ -62,7 +63,8 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        fs::File::open(path)?.sync_all()
+        let directory = fs::File::open(path)?;
+        record_wait(WaitCause::DiskSync, || directory.sync_all())
     }
 
     fn rename(&self, source: &Path, destination: &Path) -> io::Result<()> {
@@ -217,7 +219,7 @@ impl File for OsFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.file.sync_data()
+        record_wait(WaitCause::DiskSync, || self.file.sync_data())
     }
 
     #[cfg(target_os = "linux")]

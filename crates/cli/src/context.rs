@@ -71,8 +71,17 @@ impl Context {
 
     pub fn open_repository_with(&self, options: Options) -> Result<Repository> {
         let repository = Repository::open(self.get_directory(), options)?;
-        self.first_repository.get_or_init(|| repository.clone());
+        self.record_repository(&repository);
         Ok(repository)
+    }
+
+    /// Makes `repository` the command's clone, unless it has one.
+    pub fn record_repository(&self, repository: &Repository) {
+        self.first_repository.get_or_init(|| repository.clone());
+    }
+
+    pub fn get_first_repository(&self) -> Option<&Repository> {
+        self.first_repository.get()
     }
 
     /// Delivers the output or reports the error, and returns the exit status.
@@ -97,9 +106,13 @@ impl Context {
             })?;
             return Ok(repository.get_remote_client(remote)?);
         };
+        Ok(Arc::new(RemoteClient::open(url.parse()?, self.create_client_options())?))
+    }
+
+    pub fn create_client_options(&self) -> ClientOptions {
         let mut options = ClientOptions::default();
         options.retry_timeout = self.retry_timeout.unwrap_or(options.retry_timeout);
         options.silence_timeout = self.silence_timeout.unwrap_or(options.silence_timeout);
-        Ok(Arc::new(RemoteClient::open(url.parse()?, options)?))
+        options
     }
 }

@@ -8,6 +8,7 @@ mod arguments;
 mod commands;
 mod config;
 mod context;
+mod daemon;
 mod error;
 mod forwarding;
 mod output;
@@ -17,10 +18,12 @@ mod signals;
 use std::mem::ManuallyDrop;
 use std::process::ExitCode;
 
+use anabranch_forwarding::can_forward;
 use clap::Parser;
 
 use crate::arguments::CommandLine;
 use crate::context::Context;
+use crate::daemon::DaemonSettings;
 use crate::output::{ColorChoice, Output};
 
 fn main() -> ExitCode {
@@ -39,11 +42,19 @@ fn main() -> ExitCode {
 fn run_command(command_line: CommandLine) -> u8 {
     // The process's exit releases the node cache faster than its destructors do.
     let mut context = ManuallyDrop::new(Context::new(&command_line));
-    if let Some(idempotence) = command_line.command.classify_for_forwarding()
-        && let Some(status) = forwarding::forward_command(idempotence, &mut context)
-    {
+    let settings = match DaemonSettings::load() {
+        Ok(settings) => settings,
+        Err(error) => return context.finish(Err(error)),
+    };
+    let idempotence = command_line.command.classify_for_forwarding();
+    if let Some(status) = idempotence.and_then(|it| forwarding::forward_command(it, &mut context)) {
         return status;
     }
+    let starts_daemon = command_line.command.starts_daemon();
     let result = command_line.command.run(&mut context);
-    context.finish(result)
+    let status = context.finish(result);
+    if starts_daemon && let Some(repository) = context.get_first_repository() {
+        settings.announce_use(repository, idempotence.is_some() && can_forward());
+    }
+    status
 }

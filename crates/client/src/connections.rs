@@ -13,7 +13,7 @@ use crate::remote::{
     RemoteBranch, create_identity, create_unknown_remote_error, open_client, read_leader_hint,
 };
 use crate::requests::ScriptQueue;
-use crate::storage::{BranchState, CloneState, Stores, Upstream, Workspace};
+use crate::storage::{BranchState, CloneState, RemoteConfig, Stores, Upstream, Workspace};
 use crate::{Error, Options, Result};
 
 /// Copies of this handle share the clients. A function without it cannot reach the network,
@@ -24,6 +24,17 @@ pub(crate) struct ConnectionCache {
     /// By URL.
     clients: Arc<Mutex<HashMap<String, Arc<RemoteClient>>>>,
     script_queue: Arc<ScriptQueue>,
+}
+
+/// Returns the leader that a clone of the store has last seen at `url`, which is that of `config`.
+pub(crate) fn find_leader_hint(
+    config: &RemoteConfig,
+    url: &RemoteUrl,
+    stores: Option<&Stores>,
+) -> Option<String> {
+    // An address that the URL does not list may belong to another cluster by now.
+    let hint = config.leader_hint.clone().filter(|it| url.get_addresses().contains(it));
+    stores.and_then(|stores| read_leader_hint(stores, url)).or(hint)
 }
 
 impl ConnectionCache {
@@ -103,9 +114,7 @@ impl ConnectionCache {
             Some(client) => Arc::clone(client),
             None => {
                 let url: RemoteUrl = config.url.parse()?;
-                // An address that the URL does not list may belong to another cluster by now.
-                let hint = config.leader_hint.clone().filter(|it| url.get_addresses().contains(it));
-                let hint = stores.and_then(|stores| read_leader_hint(stores, &url)).or(hint);
+                let hint = find_leader_hint(config, &url, stores);
                 open_client(url, &self.options, hint)?
             }
         };

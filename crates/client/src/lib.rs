@@ -72,7 +72,7 @@ pub use sql::{
     has_side_effects, is_connection_setting, make_names_distinct,
 };
 pub use status::Status;
-pub use sync::{CloneRequest, PushOptions, SyncReport, UpgradeMode};
+pub use sync::{CloneRequest, DaemonTarget, PushOptions, SyncReport, UpgradeMode};
 pub use transfer::SqliteImportReport;
 pub use upgrade::{
     AbortReport, CheckedMigration, MigrateReport, MigrationSource, MigrationStatus, RowCountChange,

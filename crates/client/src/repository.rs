@@ -502,7 +502,19 @@ impl Repository {
     /// store has that migration's result. It outlasts an unavailable remote and a full disk; any
     /// other error ends it.
     pub fn follow(&self, remote: Option<&str>, should_stop: &AtomicBool) -> Result<()> {
-        sync::run_fetch_daemon(&self.storage, &self.connections, remote, should_stop)
+        sync::follow_current_branch(&self.storage, &self.connections, remote, should_stop)
+    }
+
+    /// Like [`Repository::follow`], for the remote branch that the current branch pulls from. It never
+    /// locks the clone, and returns at once unless that is the branch `branch` at `url`.
+    pub fn follow_upstream(&self, url: &str, branch: &str, should_stop: &AtomicBool) -> Result<()> {
+        sync::follow_upstream(&self.storage, &self.connections, (url, branch), should_stop)
+    }
+
+    /// Returns what a fetch daemon would keep ready for this clone. That is `None` without a remote
+    /// branch, and for a full clone that shares no store.
+    pub fn get_daemon_target(&self) -> Result<Option<crate::DaemonTarget>> {
+        sync::get_daemon_target(&self.storage)
     }
 
     /// Applies the migrations that the clone lacks, up to `target` or to the last one. Unpushed

@@ -177,16 +177,16 @@ impl Cluster {
         self.nodes.iter_mut().try_for_each(Node::start_process)
     }
 
-    /// Starts a new cluster and waits until every node votes.
+    /// Starts a new cluster with TLS, and waits until every node votes.
     pub fn start(
         product: &Product,
         directories: &RunDirectories,
         node_count: usize,
     ) -> Result<Self> {
-        Self::create(product, directories, node_count, false)?.start_voters()
+        Self::create(product, directories, node_count, true)?.start_voters()
     }
 
-    /// Like [`Self::start`] with TLS, on `addresses` or else on three free ones.
+    /// Like [`Self::start`], on `addresses` or else on three free ones.
     pub fn start_with_tls(
         product: &Product,
         directories: &RunDirectories,

@@ -171,7 +171,7 @@ fn run_command(arguments: Arguments) -> Result<bool> {
             }
         }
         Some(Command::Operations(options)) => {
-            operations::measure_operations(&options, &find_product()?)?
+            operations::measure_operations(&options, &find_product()?.without_daemon())?
         }
         Some(Command::Throughput(options)) => {
             let report = throughput::measure_throughput(&options, &find_product()?)?;

@@ -46,7 +46,7 @@ pub struct PostgresOptions {
     /// The idle time before each write, in which the previous one's background work ends
     #[arg(long = "pause", value_name = "MILLISECONDS", default_value_t = 10)]
     pause_milliseconds: u64,
-    /// Run `fetch --follow` for the clone's store
+    /// Start `fetch --follow` for the clone's store, as releases before 0.3.0 require
     #[arg(long = "follow")]
     has_fetch_daemon: bool,
     #[command(flatten)]

@@ -4,6 +4,7 @@
 use std::fs::File;
 use std::io::Read;
 use std::os::fd::OwnedFd;
+use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result};
@@ -116,6 +117,22 @@ fn find_readable_pipe(pipes: &[Option<File>], timeout: u64) -> Result<Option<usi
     }
     let position = descriptors.iter().position(|descriptor| !descriptor.revents().is_empty());
     Ok(position.map(|position| indexes[position]))
+}
+
+/// Ends the fetch daemons that commands have started for the stores in `work_directory`. They would
+/// write to it during its removal, or outlive a run whose data is kept.
+pub fn stop_daemons(work_directory: &Path) {
+    let list_daemons = || {
+        let processes = ProcessDirectory::list_for_run(work_directory).into_iter();
+        processes.filter(|(_, arguments)| arguments.contains("\0daemon\0run\0"))
+    };
+    list_daemons()
+        .filter_map(|(it, _)| it.get_id())
+        .for_each(|id| _ = kill_process(id, Signal::KILL));
+    let deadline = get_time() + SECOND;
+    while list_daemons().next().is_some() && get_time() < deadline {
+        std::thread::yield_now();
+    }
 }
 
 /// Runs a system tool to completion and fails if it does.

@@ -31,6 +31,10 @@ impl ProcessDirectory {
         iter_paths(Path::new("/proc")).map(Self).filter_map(select_process).collect()
     }
 
+    pub fn get_id(&self) -> Option<rustix::process::Pid> {
+        rustix::process::Pid::from_raw(self.0.file_name()?.to_str()?.parse().ok()?)
+    }
+
     fn read_file(&self, name: &str) -> Option<String> {
         fs::read_to_string(self.0.join(name)).ok()
     }

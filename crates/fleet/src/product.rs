@@ -84,6 +84,11 @@ impl Product {
         product
     }
 
+    /// Returns a product whose commands start no fetch daemon.
+    pub fn without_daemon(&self) -> Self {
+        self.with_variables([("ANABRANCH_DAEMON", "off".into())])
+    }
+
     pub fn with_clone_directory(&self, directory: &Path) -> Self {
         Self { clone_directory: Some(directory.to_owned()), ..self.clone() }
     }

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 const MAX_FILE_COUNT: usize = 3;
 const CONTROL_LENGTH: usize = rustix::cmsg_space!(ScmRights(MAX_FILE_COUNT));
 
-/// A [`Request`] or an [`Event`].
+/// What a [`Channel`] carries.
 pub trait Message: Serialize + DeserializeOwned {
     /// The limit of the encoded length.
     const MAX_LENGTH: usize;
@@ -97,6 +97,14 @@ impl Channel {
         Ok(Self(socket))
     }
 
+    /// Returns two connected ends.
+    pub fn create_pair() -> io::Result<(Self, Self)> {
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let (first, second) =
+            net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?;
+        Ok((Self(first), Self(second)))
+    }
+
     /// Sends `message` with `files`, without blocking. After an error, nothing was sent.
     pub fn send<M: Message>(&self, message: &M, files: &[BorrowedFd]) -> io::Result<()> {
         let bytes = encode(message);
@@ -132,13 +140,25 @@ impl Channel {
     }
 
     /// Returns whether the peer closes the channel within `timeout`. Messages cause no wake-up.
-    pub(crate) fn wait_until_closed(&self, timeout: Duration) -> bool {
+    pub fn wait_until_closed(&self, timeout: Duration) -> bool {
         wait_for_events(&mut [PollFd::new(self, PollFlags::RDHUP)], timeout)
     }
 
     /// Makes the peer's further sends fail. Its earlier messages stay readable.
     pub(crate) fn shut_down(&self) -> io::Result<()> {
         Ok(net::shutdown(self, Shutdown::Both)?)
+    }
+}
+
+impl From<OwnedFd> for Channel {
+    fn from(socket: OwnedFd) -> Self {
+        Self(socket)
+    }
+}
+
+impl From<Channel> for OwnedFd {
+    fn from(channel: Channel) -> Self {
+        channel.0
     }
 }
 
@@ -154,7 +174,7 @@ pub fn wait_for_events(files: &mut [PollFd], timeout: Duration) -> bool {
     retry_on_intr(|| poll(files, timeout.as_ref())).is_ok_and(|count| count > 0)
 }
 
-fn create_socket() -> io::Result<OwnedFd> {
+pub(crate) fn create_socket() -> io::Result<OwnedFd> {
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     Ok(net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?)
 }

@@ -19,16 +19,19 @@ const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker that is paused in this many consecutive checks is killed.
 const MAX_PAUSED_CHECK_COUNT: u32 = 5;
 
+/// Returns whether this process's environment and streams allow forwarding.
+pub fn can_forward() -> bool {
+    // A worker is outside the terminal's job control.
+    is_enabled() && !io::stdout().is_terminal() && !io::stderr().is_terminal()
+}
+
 /// Offers this process's command to the workers of the store that run `executable`, and returns the
 /// last event. After [`Event::Ready`] no worker has started the command, and the caller must run it.
 pub fn forward_command(
     executable: &Path,
     find_store_directory: impl FnOnce() -> Option<PathBuf>,
 ) -> Event {
-    // A worker is outside the terminal's job control.
-    if is_enabled()
-        && !io::stdout().is_terminal()
-        && !io::stderr().is_terminal()
+    if can_forward()
         && let Some(store_directory) = find_store_directory()
         && let Ok(addresses) = list_addresses(executable, &store_directory)
         && let Some(worker) = reserve_any_worker(&addresses)

@@ -11,10 +11,11 @@ use std::{fs, io};
 use anabranch_base::{compute_hash, encode, format_hash};
 use itertools::Itertools;
 use rustix::net::SocketAddrUnix;
-use rustix::process::{Pid, geteuid, getpid, getpriority_process};
+use rustix::process::{Pid, Signal, geteuid, getpid, getpriority_process, kill_process};
+use serde::Serialize;
 
 use crate::channel::Channel;
-use crate::{AUTHOR_VARIABLE, DAEMON_TOKEN_VARIABLE, TOKEN_VARIABLE, WORKER_COUNT};
+use crate::{AUTHOR_VARIABLE, DAEMON_VARIABLE, TOKEN_VARIABLE, WORKER_COUNT};
 
 /// The prefixes of the variables that this program, its libraries or the dynamic loader read.
 const VARIABLE_PREFIXES: [&str; 11] = [
@@ -49,21 +50,31 @@ pub fn list_addresses(
     executable: &Path,
     store_directory: &Path,
 ) -> io::Result<Vec<SocketAddrUnix>> {
-    let is_relevant = |name: &str| {
-        VARIABLE_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
-            && ![AUTHOR_VARIABLE, TOKEN_VARIABLE, DAEMON_TOKEN_VARIABLE].contains(&name)
-    };
-    let variables = std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_relevant));
-    let files = [read_file_id(store_directory)?, read_file_id(executable)?];
-    let fields =
-        (env!("CARGO_PKG_VERSION"), geteuid().as_raw(), files, variables.sorted().collect_vec());
+    let fields = (describe_environment(executable)?, read_file_id(store_directory)?);
     let hash = format_hash(&compute_hash(&encode(&fields)));
     let names = (0..WORKER_COUNT).map(|index| format!("anabranch-worker-{hash:.32}-{index}"));
     names.map(|name| Ok(SocketAddrUnix::new_abstract_name(name.as_bytes())?)).collect()
 }
 
+/// Returns a value that is equal in a command and in the workers that can run it.
+pub fn compute_fingerprint(executable: &Path) -> io::Result<[u8; 32]> {
+    let fields = (describe_environment(executable)?, Process::get_current().read_privileges()?);
+    Ok(compute_hash(&encode(&fields)))
+}
+
+fn describe_environment(executable: &Path) -> io::Result<impl Serialize> {
+    let is_relevant = |name: &str| {
+        VARIABLE_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+            && ![AUTHOR_VARIABLE, TOKEN_VARIABLE].contains(&name)
+            && !name.starts_with(DAEMON_VARIABLE)
+    };
+    let variables = std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_relevant));
+    let (release, user_id) = (env!("CARGO_PKG_VERSION"), geteuid().as_raw());
+    Ok((release, user_id, read_file_id(executable)?, variables.sorted().collect_vec()))
+}
+
 /// The permissions and resource limits of a process.
-#[derive(PartialEq)]
+#[derive(PartialEq, Serialize)]
 pub struct Privileges {
     status_lines: String,
     limits: String,
@@ -83,12 +94,44 @@ impl Process {
 
     /// Returns the peer of `channel`. Fails unless it has this process's user and view of the files.
     pub fn authenticate_peer(channel: &Channel) -> io::Result<Self> {
+        let peer = Self::authenticate_user(channel)?;
+        let has_same_root = peer.read_root()? == Self::get_current().read_root()?;
+        has_same_root.then_some(peer).ok_or_else(|| io::ErrorKind::PermissionDenied.into())
+    }
+
+    /// Returns the peer of `channel`. Fails unless it has this process's user and PID namespace.
+    pub(crate) fn authenticate_user(channel: &Channel) -> io::Result<Self> {
         let credentials = read_peer_credentials(channel)?;
         let peer = Pid::from_raw(credentials.pid).filter(|_| credentials.uid == geteuid().as_raw());
-        match peer.map(Self) {
-            Some(peer) if peer.read_root()? == Self::get_current().read_root()? => Ok(peer),
-            _ => Err(io::ErrorKind::PermissionDenied.into()),
-        }
+        peer.map(Self).ok_or_else(|| io::ErrorKind::PermissionDenied.into())
+    }
+
+    /// Returns the process ID.
+    pub fn get_id(self) -> i32 {
+        self.0.as_raw_nonzero().get()
+    }
+
+    /// Returns the command line, with a NUL after each argument.
+    pub fn read_arguments(self) -> String {
+        String::from_utf8_lossy(&fs::read(self.get_path("cmdline")).unwrap_or_default()).into()
+    }
+
+    /// Returns whether a debugger or another tracer is attached.
+    pub fn is_traced(self) -> bool {
+        self.read_status_field("TracerPid:").is_some_and(|id| id != "0")
+    }
+
+    /// Returns whether any thread has not exited.
+    pub fn is_running(self) -> bool {
+        self.read_status_field("State:").is_some_and(|state| state != "Z")
+            || self.read_status_field("Threads:").is_some_and(|count| count != "1")
+    }
+
+    /// Sends SIGTERM, and resumes the process if it is paused.
+    pub fn terminate(self) -> io::Result<()> {
+        kill_process(self.0, Signal::TERM)?;
+        kill_process(self.0, Signal::CONT).ok();
+        Ok(())
     }
 
     /// Returns what must be equal in a worker and its client.
@@ -141,7 +184,8 @@ impl Process {
     }
 }
 
-fn read_file_id(path: impl AsRef<Path>) -> io::Result<(u64, u64)> {
+/// Returns the device and the inode number of the file at `path`.
+pub fn read_file_id(path: impl AsRef<Path>) -> io::Result<(u64, u64)> {
     fs::metadata(path).map(|metadata| (metadata.dev(), metadata.ino()))
 }
 

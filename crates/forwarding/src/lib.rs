@@ -8,12 +8,16 @@
 
 mod channel;
 mod client;
+mod daemon;
 mod identity;
 mod kill_pipe;
 
 pub use channel::{Channel, Event, Listener, Message, Request, wait_for_events};
-pub use client::forward_command;
-pub use identity::{Privileges, Process, list_addresses};
+pub use client::{can_forward, forward_command};
+pub use daemon::{
+    CloneUse, DaemonAddress, DaemonListener, DaemonRequest, DaemonStatus, RemoteAccess,
+};
+pub use identity::{Privileges, Process, compute_fingerprint, list_addresses, read_file_id};
 pub use kill_pipe::KillPipe;
 
 /// The number of workers of a daemon, and of socket addresses of a store. A command that finds all
@@ -24,8 +28,11 @@ pub const WORKER_COUNT: usize = 4;
 pub const AUTHOR_VARIABLE: &str = "ANABRANCH_AUTHOR";
 /// Sent with each request, so it may differ between a client and its worker.
 pub const TOKEN_VARIABLE: &str = "ANABRANCH_TOKEN";
-/// Gives the daemon's token to its workers, under a name that no command reads.
-pub const DAEMON_TOKEN_VARIABLE: &str = "ANABRANCH_DAEMON_TOKEN";
+/// `off` keeps commands from starting a daemon. The variables with this prefix may differ between a
+/// client and its worker.
+pub const DAEMON_VARIABLE: &str = "ANABRANCH_DAEMON";
+/// The time without a command after which a daemon that a command has started exits.
+pub const IDLE_TIMEOUT_VARIABLE: &str = "ANABRANCH_DAEMON_IDLE_TIMEOUT";
 /// Makes `anabranch` report that `anabranch-forward` has lost its worker, instead of running the
 /// command. The value is `started` or `executed`, after the worker's last [`Event`].
 pub const LOST_WORKER_VARIABLE: &str = "ANABRANCH_LOST_WORKER";

@@ -61,6 +61,7 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     };
     let options = context.create_options()?;
     let repository = Repository::clone_from(&arguments.url, &directory, request, options)?;
+    context.record_repository(&repository);
     let status = repository.get_status()?;
     let mut json = convert_status(&repository, &status);
     json["bytes_received"] = repository.get_bytes_received().into();

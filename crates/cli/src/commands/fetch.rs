@@ -4,15 +4,15 @@ use serde_json::json;
 
 use super::sync::print_report;
 use crate::context::Context;
+use crate::daemon::start_manual_daemon;
 use crate::error::Result;
-use crate::forwarding::{run_worker, start_workers};
 use crate::quantity::format_size;
 use crate::signals::register_stop_flag;
 
 const EXAMPLES: &str = "\
 Examples:
   anabranch fetch
-  anabranch -C agent-1 fetch --follow &    # one for each shared store";
+  anabranch -C agent-1 fetch --follow    # as a service, in place of the automatic daemon";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -25,20 +25,20 @@ pub struct Arguments {
     /// Download all data of a lazy clone, which makes it a full one
     #[arg(long, hide = true, conflicts_with_all = ["follow", "remote"])]
     complete: bool,
-    /// Run forwarded commands until stdin is closed. `--follow` starts these processes
-    #[arg(long, hide = true, conflicts_with = "follow")]
-    worker: bool,
+}
+
+impl Arguments {
+    pub fn is_daemon(&self) -> bool {
+        self.follow
+    }
 }
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let remote = arguments.remote.as_deref();
-    if arguments.worker {
-        return run_worker(context, remote);
-    }
     let repository = context.open_repository()?;
     if arguments.follow {
         let should_stop = register_stop_flag()?;
-        start_workers(repository.get_directory(), remote);
+        start_manual_daemon(&repository)?;
         repository.follow(remote, &should_stop)?;
         return context.output.print_json(json!({}));
     }

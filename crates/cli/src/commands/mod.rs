@@ -7,6 +7,7 @@ mod cluster;
 mod commit;
 mod completions;
 mod conflicts;
+mod daemon;
 mod diff;
 mod export;
 mod fetch;
@@ -98,6 +99,8 @@ pub enum Command {
     Verify(verify::Arguments),
     /// Free the disk space of unreachable data
     Gc(gc::Arguments),
+    /// Inspect or stop the fetch daemon of the clone's store
+    Daemon(daemon::Arguments),
     /// Configure, inspect and administer remotes
     Remote(remote::Arguments),
     /// Create, list and revoke access tokens
@@ -125,6 +128,15 @@ impl Command {
             Self::Commit(_) => Some(Idempotence::NotIdempotent),
             Self::Sql(arguments) if arguments.has_script() => Some(Idempotence::NotIdempotent),
             _ => None,
+        }
+    }
+
+    /// Returns false for maintenance, after which the user may copy or move the store, and for daemons.
+    pub fn starts_daemon(&self) -> bool {
+        match self {
+            Self::Gc(_) | Self::Verify(_) | Self::Daemon(_) | Self::Serve(_) => false,
+            Self::Fetch(arguments) => !arguments.is_daemon(),
+            _ => true,
         }
     }
 
@@ -157,6 +169,7 @@ impl Command {
             Self::Serve(arguments) => serve::run(arguments, context),
             Self::Verify(arguments) => verify::run(arguments, context),
             Self::Gc(arguments) => gc::run(arguments, context),
+            Self::Daemon(arguments) => daemon::run(arguments, context),
             Self::Remote(arguments) => remote::run(arguments, context),
             Self::Token(arguments) => token::run(arguments, context),
             Self::Backup(arguments) => backup::run(arguments, context),

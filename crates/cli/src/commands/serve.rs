@@ -9,6 +9,7 @@ use anabranch_pgwire::{Certificate, ServeError, Server, ServerOptions, generate_
 use serde_json::json;
 
 use crate::context::Context;
+use crate::daemon::DaemonSettings;
 use crate::error::{CommandError, Result};
 use crate::signals::register_stop_flag;
 
@@ -52,6 +53,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let options = Options { is_sql_read_only: arguments.read_only, ..context.create_options()? };
     let repository = context.open_repository_with(options)?;
+    let daemon_user = repository.clone();
     let follower = arguments.follow.then(|| repository.clone());
     // This fails for a clone without a remote.
     follower.iter().try_for_each(|follower| follower.get_remote_client(None).map(drop))?;
@@ -80,6 +82,7 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     }
     // A script needs the URL while the server runs, and nothing after this point fails.
     output.get_raw_stdout().release()?;
+    DaemonSettings::load()?.keep_daemon_running(daemon_user);
     if let Some(follower) = follower {
         let options = FollowOptions { remote: None, should_migrate: arguments.migrate };
         let should_stop = Arc::clone(&should_stop);

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use anabranch_base::get_variable;
 use anabranch_client::ClientFactory;
-use anabranch_forwarding::TOKEN_VARIABLE;
+use anabranch_forwarding::{RemoteAccess, TOKEN_VARIABLE};
 use anabranch_protocol::{ClientOptions, Credentials, RemoteClient, RemoteError, RemoteUrl};
 use parking_lot::Mutex;
 
 const MAX_CLIENT_COUNT: usize = 64;
 /// Below the idle timeouts of nodes and of common address translators.
-pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The entries are ordered by their last use.
 #[derive(Clone, Default)]
@@ -26,18 +26,39 @@ struct Entry {
     last_use_time: Instant,
 }
 
+/// Reads the credentials for `url` as a process would whose `ANABRANCH_TOKEN` is `token`.
+pub fn load_credentials(
+    url: &RemoteUrl,
+    token: Option<String>,
+) -> Result<Credentials, RemoteError> {
+    Credentials::load_with(url, |name| match name {
+        TOKEN_VARIABLE => token.clone(),
+        _ => get_variable(name),
+    })
+}
+
 impl ClientCache {
     /// Returns the factory for a command whose `ANABRANCH_TOKEN` is `token`. It reads the credentials
     /// as that command's own process would, and reuses only a client that has the same ones.
     pub fn create_factory(&self, token: Option<String>) -> ClientFactory {
         let cache = self.clone();
         Arc::new(move |url, options| {
-            let credentials = Credentials::load_with(&url, |name| match name {
-                TOKEN_VARIABLE => token.clone(),
-                _ => get_variable(name),
-            })?;
+            let credentials = load_credentials(&url, token.clone())?;
             cache.get_client(url, credentials, options)
         })
+    }
+
+    /// Opens a connection to the leader of `remote`, or keeps one open, for commands with `options`.
+    pub fn ping_remote(
+        &self,
+        remote: RemoteAccess,
+        options: &ClientOptions,
+    ) -> Result<(), RemoteError> {
+        let RemoteAccess { url, leader_hint, token, ca_certificate } = remote;
+        let options = ClientOptions { leader_hint, ..options.clone() };
+        let client =
+            self.get_client(url.parse()?, Credentials { token, ca_certificate }, options)?;
+        client.get_database_status().map(drop)
     }
 
     fn get_client(

@@ -8,11 +8,12 @@ use anabranch_base::{ErrorCode, get_variable};
 use anabranch_client::Repository;
 use anabranch_forwarding::{Event, LOST_WORKER_VARIABLE};
 
-pub use self::worker::{run_worker, start_workers};
+pub use self::client_cache::load_credentials;
+pub use self::worker::run_worker;
 use crate::context::Context;
 use crate::error::CommandError;
 
-const OWN_EXECUTABLE: &str = "/proc/self/exe";
+pub const OWN_EXECUTABLE: &str = "/proc/self/exe";
 
 /// Whether a command whose outcome is unknown is safe to repeat.
 #[derive(Clone, Copy)]

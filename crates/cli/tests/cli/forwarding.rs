@@ -25,7 +25,8 @@ struct Fixture {
 
 impl Fixture {
     fn start() -> Self {
-        let sandbox = Sandbox::with_cluster(1);
+        let mut sandbox = Sandbox::with_cluster(1);
+        sandbox.set_variable("ANABRANCH_DAEMON", "off");
         let setup =
             "CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER); INSERT INTO t VALUES ('a', 0)";
         sandbox.publish_clone("outsider", setup);
@@ -79,7 +80,7 @@ impl Fixture {
 }
 
 /// Returns an empty text if the process has ended.
-fn read_process_file(id: Pid, name: &str) -> String {
+pub fn read_process_file(id: Pid, name: &str) -> String {
     fs::read_to_string(format!("/proc/{}/{name}", id.as_raw_nonzero())).unwrap_or_default()
 }
 
@@ -100,8 +101,8 @@ fn holds_clone_lock(id: Pid) -> bool {
     })
 }
 
-fn wait_for_exit(id: Pid) {
-    wait_until("the worker has exited", || read_process_file(id, "cmdline").is_empty());
+pub fn wait_for_exit(id: Pid) {
+    wait_until("the process has exited", || read_process_file(id, "cmdline").is_empty());
 }
 
 /// Also returns whether the command was forwarded, in which case its process has written nothing.
@@ -114,7 +115,7 @@ fn run_and_detect_forwarding(command: &mut Command) -> (Output, bool) {
     (process.wait_for_output(), is_forwarded)
 }
 
-fn repeat_until_forwarded(command: &mut Command) -> Output {
+pub fn repeat_until_forwarded(command: &mut Command) -> Output {
     let mut last_run = None;
     wait_until("the command is forwarded", || {
         last_run.insert(run_and_detect_forwarding(command)).1

@@ -3,6 +3,7 @@
 mod cluster;
 mod compatibility;
 mod concurrency;
+mod daemon;
 mod forwarding;
 mod irreproducible;
 mod lazy;

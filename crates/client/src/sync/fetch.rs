@@ -1,16 +1,18 @@
 //! Keeping a store current without moving any clone.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anabranch_mirror::{FetchDaemon, MirrorError, RemoteLog, VersionRange};
 use anabranch_protocol::RemoteUrl;
 use anabranch_store::StoreError;
+use anabranch_table::SchemaVersion;
 
 use super::report::{Meter, SyncReport};
 use super::round_trip::{PullTarget, fetch_mirror};
-use crate::connections::ConnectionCache;
-use crate::remote::open_client;
-use crate::storage::CloneStorage;
+use crate::connections::{ConnectionCache, find_leader_hint};
+use crate::remote::{RemoteBranch, open_client};
+use crate::storage::{CloneStorage, Upstream};
 use crate::{Error, Result};
 
 /// How often the daemon of a lazy clone checks whether it has to stop.
@@ -44,8 +46,43 @@ pub(crate) fn fetch_entries(
     Ok(report)
 }
 
+/// What a fetch daemon needs to know of a clone.
+#[derive(Clone, Debug)]
+pub struct DaemonTarget {
+    /// The absolute path of the clone.
+    pub clone_directory: PathBuf,
+    /// The shared store, or the own store of a lazy clone.
+    pub store_directory: PathBuf,
+    /// The remote of the current branch.
+    pub url: RemoteUrl,
+    /// The address of its last known leader.
+    pub leader_hint: Option<String>,
+    /// The remote branch that the store mirrors. A lazy clone has none.
+    pub branch: Option<String>,
+}
+
+/// Implements [`crate::Repository::get_daemon_target`].
+pub(crate) fn get_daemon_target(storage: &CloneStorage) -> Result<Option<DaemonTarget>> {
+    let (state, stores) = (storage.read_state()?, storage.get_stores());
+    let has_daemon = state.store_directory.is_some() || state.mode.is_lazy;
+    let upstream = state.branch.upstream.as_ref().filter(|_| has_daemon);
+    let Some((upstream, config)) =
+        upstream.and_then(|it| Some((it, state.remotes.get(&it.remote)?)))
+    else {
+        return Ok(None);
+    };
+    let url = config.url.parse()?;
+    Ok(Some(DaemonTarget {
+        clone_directory: storage.get_directory().to_owned(),
+        store_directory: stores.shared.directory().to_owned(),
+        leader_hint: find_leader_hint(config, &url, Some(&stores)),
+        url,
+        branch: (!state.mode.is_lazy).then(|| upstream.branch.clone()),
+    }))
+}
+
 /// Implements [`crate::Repository::follow`].
-pub(crate) fn run_fetch_daemon(
+pub(crate) fn follow_current_branch(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     remote: Option<&str>,
@@ -55,6 +92,33 @@ pub(crate) fn run_fetch_daemon(
     let (remote, version) =
         (connections.get_remote_branch(&workspace, remote)?, workspace.get_version());
     drop(workspace);
+    run_fetch_daemon(storage, remote, version, should_stop)
+}
+
+/// Implements [`crate::Repository::follow_upstream`].
+pub(crate) fn follow_upstream(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    (url, branch): (&str, &str),
+    should_stop: &AtomicBool,
+) -> Result<()> {
+    // Loading the workspace could lock the clone, and a paused daemon would then block its commands.
+    let state = storage.read_state()?;
+    let is_requested = |upstream: &Upstream| {
+        upstream.branch == branch
+            && state.remotes.get(&upstream.remote).is_some_and(|config| config.url == url)
+    };
+    let Some(upstream) = state.branch.upstream.clone().filter(is_requested) else { return Ok(()) };
+    let remote = connections.get_anonymous_branch(&storage.get_stores(), &state, upstream)?;
+    run_fetch_daemon(storage, remote, state.branch.published_version, should_stop)
+}
+
+fn run_fetch_daemon(
+    storage: &CloneStorage,
+    remote: RemoteBranch,
+    version: SchemaVersion,
+    should_stop: &AtomicBool,
+) -> Result<()> {
     let create_daemon = |url: &RemoteUrl| {
         // A client of its own, without the leader's address, spreads daemons over the nodes.
         let client = open_client(url.clone(), storage.get_options(), None)?;

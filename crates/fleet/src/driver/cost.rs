@@ -42,7 +42,13 @@ impl HostCost {
             });
             background.filter_map(|(process, arguments)| {
                 let seconds = process.read_cpu_seconds()?;
-                Some(((process, arguments.contains("\0--worker\0")), seconds))
+                Some((
+                    (
+                        process,
+                        arguments.contains("\0--worker\0") || arguments.contains("\0worker\0"),
+                    ),
+                    seconds,
+                ))
             })
         };
         let read_totals = |cpu_seconds: &HashMap<(_, bool), f64>| {

@@ -86,6 +86,8 @@ impl Host {
         for name in ["clones", "stores"] {
             fs::create_dir_all(config.work_directory.join(name))?;
         }
+        let product =
+            if config.workload.has_fetch_daemons { product } else { product.without_daemon() };
         let agents = config.list_agents();
         let mut seen_stores = HashSet::new();
         let mut store_agents = agents.clone();
@@ -218,9 +220,17 @@ impl Host {
     }
 
     fn check_daemon_logs(&self) -> Result<()> {
-        let agents = self.list_measured_store_agents();
-        for agent in agents.filter(|_| self.config.workload.has_fetch_daemons) {
-            let warning = find_copy_warning(&fs::read(self.get_daemon_log_path(agent))?);
+        for agent in self.list_measured_store_agents() {
+            let log = match self.config.workload.starts_fetch_daemons {
+                true => fs::read(self.get_daemon_log_path(agent))?,
+                false => {
+                    let (product, arguments) =
+                        (self.open_clone(agent, 1).product, ["daemon", "status"]);
+                    let status = product.run_command(&arguments, 60 * SECOND, None)?.json;
+                    serde_json::to_vec_pretty(&status["messages"])?
+                }
+            };
+            let warning = find_copy_warning(&log);
             ensure!(warning.is_none(), "the fetch daemon of agent {agent} printed {warning:?}");
         }
         Ok(())
@@ -234,7 +244,7 @@ impl Host {
             Process::spawn(command.stdout(Stdio::null()).stderr(log))
         };
         let agents = self.list_measured_store_agents();
-        agents.filter(|_| self.config.workload.has_fetch_daemons).map(start_daemon).collect()
+        agents.filter(|_| self.config.workload.starts_fetch_daemons).map(start_daemon).collect()
     }
 
     fn run_tasks(&self, start_time: u64) -> Result<()> {

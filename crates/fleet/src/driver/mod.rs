@@ -130,6 +130,12 @@ pub struct RunDirectories {
     pub output: PathBuf,
 }
 
+impl Drop for RunDirectories {
+    fn drop(&mut self) {
+        crate::process::stop_daemons(self.work.path());
+    }
+}
+
 #[derive(clap::Args, Default)]
 pub struct DirectoryOptions {
     /// Parent of the run's directory for nodes, stores and clones [default: the system's

@@ -55,7 +55,6 @@ impl FailoverOptions {
         let workload = Workload {
             syncs_per_hour: self.syncs_per_hour,
             store_count: None,
-            has_fetch_daemons: true,
             is_staged: true,
             ..Workload::new_small(600_000, self.clone_count, duration_seconds, 1)
         };

@@ -182,7 +182,8 @@ impl FaultOptions {
     fn create_scenario(&self, seed: u64) -> Scenario {
         let workload = Workload {
             syncs_per_hour: 20 * 3600,
-            has_fetch_daemons: seed % 4 == 1,
+            has_fetch_daemons: seed % 4 != 3,
+            starts_fetch_daemons: seed % 4 == 1,
             is_staged: seed % 3 == 2,
             ..Workload::new_small(self.row_count, 8, self.duration_seconds, seed)
         }

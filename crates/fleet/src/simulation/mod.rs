@@ -106,7 +106,7 @@ struct Fleet<'a> {
     endpoint: &'a Endpoint,
     factory: &'a PartialCloneFactory,
     clients: &'a Clients<'a>,
-    /// The connections that the fetch daemon of each store lends. Without one, each sync connects.
+    /// The connections that the fetch daemon of each store keeps. Without one, each sync connects.
     daemon_clients: Vec<RemoteClient>,
     leader_hint: Mutex<Option<String>>,
     start_time: u64,

@@ -149,7 +149,12 @@ fn create_host(cluster: &Cluster, directory: &Path) -> Result<Host> {
     let store_directory = directory.join("store");
     let create_clone = |index| {
         let directory = directory.join(format!("clones/clone-{index}"));
-        cluster.client.create_clone(&cluster.database_url, &directory, Some(&store_directory))
+        // The first host's daemon is a child of this process, which measures it.
+        cluster.client.without_daemon().create_clone(
+            &cluster.database_url,
+            &directory,
+            Some(&store_directory),
+        )
     };
     fs::create_dir_all(directory.join("clones"))?;
     let clones = (0..CLONES_PER_STORE).map(create_clone).collect::<Result<_>>()?;

@@ -58,9 +58,13 @@ pub struct Workload {
     /// The first part of --duration, which precedes the rollout
     #[arg(long = "steady", value_name = "SECONDS", default_value_t = 0)]
     pub steady_seconds: u64,
-    /// Run `fetch --follow` for each store
-    #[arg(long = "follow")]
+    /// Keep commands from starting fetch daemons
+    #[arg(long = "no-daemon", action = clap::ArgAction::SetFalse)]
     pub has_fetch_daemons: bool,
+    /// Start `fetch --follow` for each store, as releases before 0.3.0 require
+    #[arg(long = "follow", conflicts_with = "has_fetch_daemons")]
+    #[serde(default)]
+    pub starts_fetch_daemons: bool,
     /// Build each version on the remote and in the stores before switching to it
     #[arg(long = "stage")]
     pub is_staged: bool,
@@ -214,7 +218,8 @@ impl Workload {
             background_commits_per_hour: None,
             simulated_clone_count: 0,
             steady_seconds: 0,
-            has_fetch_daemons: false,
+            has_fetch_daemons: true,
+            starts_fetch_daemons: false,
             is_staged: false,
         }
     }

@@ -239,6 +239,16 @@ impl Plan {
         self.steps.iter().map(describe).collect()
     }
 
+    /// Returns the number of rows of `input` in the tables that the migration's steps read or write.
+    pub fn count_input_rows(&self, input: &Snapshot) -> u64 {
+        let is_used = |table: TableId| {
+            self.get_data_flow().is_input(table)
+                || self.steps.iter().any(|step| step.table.id == table)
+        };
+        let tables = input.tables.iter().filter(|(table, _)| is_used(**table));
+        tables.map(|(_, trees)| trees.rows.len()).sum()
+    }
+
     /// Returns whether some small changes cannot be propagated at a cost that follows their size.
     pub fn needs_recomputation(&self) -> bool {
         self.describe_steps().iter().any(|step| !step.recomputed_for.is_empty())

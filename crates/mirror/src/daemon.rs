@@ -6,6 +6,7 @@ use anabranch_base::ErrorCode;
 use anabranch_store::Lock;
 use anabranch_table::SchemaVersion;
 
+use crate::upgrade_builder::UpgradeBuilder;
 use crate::{MirrorStore, Mirrors, RemoteLog, Result, RunCache, VersionRange};
 
 /// How long the daemon pauses when it cannot advance.
@@ -23,6 +24,7 @@ pub struct FetchDaemon {
     /// Tells the pulls at `version` to wait for this process.
     registration: Option<Lock>,
     next_batch_time: Instant,
+    builder: UpgradeBuilder,
 }
 
 impl FetchDaemon {
@@ -34,7 +36,13 @@ impl FetchDaemon {
             is_superseded: false,
             registration: None,
             next_batch_time: Instant::now(),
+            builder: UpgradeBuilder::new(),
         }
+    }
+
+    /// Returns whether the daemon is building the remote's next schema version in the background.
+    pub fn is_building(&self) -> bool {
+        self.builder.is_building()
     }
 
     /// Waits about a second at most for entries, and applies them. An unavailable remote and a
@@ -75,6 +83,7 @@ impl FetchDaemon {
         // Garbage collection waits for writers, so no guard is held while this waits for entries.
         let waited = mirrors.prepare_pull(range).ok().flatten().and_then(|mut pull| {
             pull.request.should_wait = !self.is_superseded;
+            pull.request.build = self.builder.create_report();
             mirrors.request_entries(pull.request.clone()).ok().map(|reply| (pull, reply))
         });
         self.next_batch_time = Instant::now() + MIN_BATCH_INTERVAL;
@@ -84,6 +93,7 @@ impl FetchDaemon {
             None => mirrors.fetch_mirror(range)?,
         };
         drop(guard);
+        self.builder.follow_reply(&mirrors, &mirror.branch, &reply);
         let next = reply.chain.get(mirror.branch.get_version().0 as usize);
         self.is_superseded = next.is_some();
         match next {

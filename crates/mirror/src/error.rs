@@ -44,6 +44,16 @@ pub enum MirrorError {
     /// The caller cancelled the migration to this version.
     #[error("migration {0} was aborted")]
     CancelledMigration(SchemaVersion),
+    /// The disk lacks the space for a background build.
+    #[error(
+        "the store's disk has {free_bytes} free bytes, and at least {required_bytes} are needed"
+    )]
+    LowDiskSpace {
+        /// The free space.
+        free_bytes: u64,
+        /// The estimate of what the build writes.
+        required_bytes: u64,
+    },
 }
 
 impl MirrorError {
@@ -59,6 +69,7 @@ impl MirrorError {
             Self::LostEntry(_) | Self::OtherDatabase(_) => ErrorCode::HistoryMismatch,
             Self::UnansweredPull(_) => ErrorCode::Internal,
             Self::CancelledMigration(_) => ErrorCode::Cancelled,
+            Self::LowDiskSpace { .. } => ErrorCode::DiskFull,
         }
     }
 }

@@ -24,6 +24,7 @@ mod receipt;
 mod remote;
 mod run_cache;
 mod store;
+mod upgrade_builder;
 mod verdicts;
 mod warning;
 mod writer;

@@ -95,6 +95,7 @@ impl Mirrors {
             max_entry_count: Some(max_entry_count),
             accepts_tree_difference: range.oldest == range.newest,
             should_wait: false,
+            build: None,
         };
         PreparedPull { request, start, range }
     }

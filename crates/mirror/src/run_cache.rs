@@ -51,6 +51,7 @@ pub struct RunCache<'a> {
     store: &'a MirrorStore,
     plan: &'a Plan,
     is_cancelled: &'a (dyn Fn() -> bool + Sync),
+    keeps_cancelled_work: bool,
 }
 
 /// Returns the upgrades that bring `start` to `version` of the chain of `source`, and their pins.
@@ -99,12 +100,17 @@ fn read_heartbeat(store: &MirrorStore, chain_hash: &ChainHash) -> Option<(u64, P
 impl<'a> RunCache<'a> {
     /// Returns the cache of the migration that `plan` runs.
     pub fn new(store: &'a MirrorStore, plan: &'a Plan) -> Self {
-        Self { store, plan, is_cancelled: &|| false }
+        Self { store, plan, is_cancelled: &|| false, keeps_cancelled_work: false }
     }
 
     /// Returns this cache with a test that ends a run, or the wait for one, when it becomes true.
     pub fn with_cancellation(self, is_cancelled: &'a (dyn Fn() -> bool + Sync)) -> Self {
         Self { is_cancelled, ..self }
+    }
+
+    /// Like [`Self::with_cancellation`], but a later run resumes from the checkpoints.
+    pub(crate) fn with_suspension(self, is_cancelled: &'a (dyn Fn() -> bool + Sync)) -> Self {
+        Self { is_cancelled, keeps_cancelled_work: true, ..self }
     }
 
     /// Returns the roots of all finished results.
@@ -116,6 +122,13 @@ impl<'a> RunCache<'a> {
     pub fn contains(store: &MirrorStore, chain_hash: &ChainHash) -> Result<bool> {
         let prefix = format!("{RESULT_PREFIX}{}", get_suffix(chain_hash));
         Ok(!store.chunks.list_references(&prefix)?.is_empty())
+    }
+
+    /// Returns whether the store has a result of `plan`, or the input of an unfinished run.
+    pub(crate) fn has_started(store: &MirrorStore, plan: &Plan) -> Result<bool> {
+        let source_name = RunCache::new(store, plan).get_name(SOURCE_PREFIX);
+        Ok(Self::contains(store, &plan.schema().chain_hash)?
+            || store.chunks.read_reference(&source_name)?.is_some())
     }
 
     /// Removes the results, finished or not, of the migrations to `version` and to older ones.
@@ -146,6 +159,29 @@ impl<'a> RunCache<'a> {
             Some(_lock) => clear_work(store, version, chain_hash),
             None => Ok(()),
         }
+    }
+
+    /// Removes a finished result. The clones that use it have pinned it.
+    pub(crate) fn discard_result(
+        store: &MirrorStore,
+        version: SchemaVersion,
+        chain_hash: &ChainHash,
+    ) -> Result<()> {
+        Ok(store.chunks.delete_reference(&get_name(RESULT_PREFIX, version, chain_hash))?)
+    }
+
+    /// Makes the store's result a run on `input`, which the shared store holds.
+    pub(crate) fn advance_result(&self, input: &Snapshot) -> Result<()> {
+        let history = &self.store.history;
+        let CachedRun { run, pin } = self.get_or_compute_run(history, input, &[])?;
+        let current = self.plan.propagate(history.get_context(), &run, input)?;
+        // Another process may have stored the run on the final input meanwhile.
+        if current.get_input_root() != run.get_input_root()
+            && self.store.chunks.read_reference(&self.get_name(RESULT_PREFIX))? == pin
+        {
+            self.publish(&current)?;
+        }
+        Ok(())
     }
 
     fn get_name(&self, prefix: &str) -> String {
@@ -314,10 +350,11 @@ impl<'a> RunCache<'a> {
                 .and_then(|run| self.publish(&run))
         });
         // After a failure of the disk, the checkpoints still serve the next attempt.
-        if !result
-            .as_ref()
-            .is_err_and(|error| matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io))
-        {
+        let is_resumable = |error: &MirrorError| match error.get_code() {
+            ErrorCode::Cancelled => self.keeps_cancelled_work,
+            code => matches!(code, ErrorCode::DiskFull | ErrorCode::Io),
+        };
+        if !result.as_ref().is_err_and(is_resumable) {
             clear_work(store, schema.version, &schema.chain_hash)?;
         }
         result
@@ -334,7 +371,7 @@ fn is_divergence(error: &MirrorError) -> bool {
         || matches!(error.get_code(), ErrorCode::Constraint | ErrorCode::Sql)
 }
 
-fn is_large(input: &Snapshot) -> bool {
+pub(crate) fn is_large(input: &Snapshot) -> bool {
     input.count_rows() >= SHARED_ROW_COUNT
 }
 

@@ -25,6 +25,14 @@ pub enum Warning {
         /// How the local result differs.
         cause: String,
     },
+    /// The fetch daemon could not build a version ahead. The first `migrate` on the store does so.
+    #[error("cannot build schema version {version} in the background: {cause}")]
+    BuildFailed {
+        /// The version that the migration creates.
+        version: SchemaVersion,
+        /// The error that ended the build.
+        cause: String,
+    },
     /// A statement of a migration could not give the clone's local tables all of its rows.
     #[error("the local tables may lack rows: {0}")]
     IncompleteLocalTables(String),

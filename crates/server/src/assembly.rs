@@ -250,6 +250,7 @@ impl Components {
                 metrics: self.metrics.clone(),
                 pages: pages.clone(),
                 lazy: lazy.clone(),
+                builds: self.builds.clone(),
                 scheduler,
             }),
             downloads: Arc::new(DownloadHandler {

@@ -52,6 +52,8 @@ pub(crate) enum PeerRequest {
     ReplicateLastSeen,
     /// Has the node retain roots that the caller has sent to lazy clones. Replies with `()`.
     RetainRoots(Vec<RootKey>),
+    /// Replies with the counts of the stores that report a build of the upgrade to the node.
+    CountStoreBuilds(UpgradeId),
 }
 
 impl Record for PeerRequest {

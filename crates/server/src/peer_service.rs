@@ -72,6 +72,9 @@ impl PeerService {
             PeerRequest::IsBuilt(id) => Ok(encode_reply(
                 &self.builds.find_build(id).is_some_and(|build| build.is_durable()),
             )),
+            PeerRequest::CountStoreBuilds(id) => Ok(encode_reply(
+                &self.builds.find_build(id).map(|build| build.count_stores()).unwrap_or_default(),
+            )),
             PeerRequest::RequestCheckpoint { index } => {
                 let node = self.cluster.get_node()?;
                 let is_covered = node.get_status().checkpoint_index >= index;

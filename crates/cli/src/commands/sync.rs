@@ -74,9 +74,7 @@ pub fn print_report(report: &SyncReport, summary: &str, output: &mut Output) -> 
     }
     if let Some(version) = report.staged_version {
         output.print_line(format_args!("The remote has staged schema version {version}"))?;
-        output.print_hint(
-            "run `anabranch migrate --prepare` on each host, then `anabranch push --upgrade` here",
-        )?;
+        output.print_hint("run `anabranch push --upgrade` to switch to it")?;
     }
     if let Some(branch) = &report.recovery_branch {
         output.print_line(format_args!(

@@ -203,6 +203,6 @@ impl VisitTrees for SavedBranches {
 pub(crate) struct MigrationMarker {
     pub version: SchemaVersion,
     pub chain_hash: ChainHash,
-    /// The root hash of the clone's commits when the migration started. It is zero in a lazy clone.
+    /// Zero. Earlier releases stored the root hash of the migration's input here, and never read it.
     pub source_root: RootHash,
 }

@@ -26,6 +26,8 @@ pub struct PushOptions<'a> {
     pub remote: Option<&'a str>,
     /// What to do with migrations that the remote lacks. Upgrading needs an admin token.
     pub upgrade: UpgradeMode,
+    /// How long the remote delays a switch for stores that build the version. By default 30 minutes.
+    pub store_timeout: Option<std::time::Duration>,
     /// Whether to push again the commits that the remote lost in a restore from a backup.
     pub recovers_lost_commits: bool,
 }
@@ -67,11 +69,13 @@ pub(super) fn push_commits(
     settle_outdated_claim(exchange)?;
     match options.upgrade {
         // The first push creates the database, with all of its versions.
-        UpgradeMode::Refuse if is_remote_empty => upgrade_remote(exchange, UpgradeMode::Switch)?,
+        UpgradeMode::Refuse if is_remote_empty => {
+            upgrade_remote(exchange, UpgradeMode::Switch, options.store_timeout)?
+        }
         UpgradeMode::Refuse
             if options.recovers_lost_commits && follows_default_branch(exchange)? =>
         {
-            upgrade_remote(exchange, UpgradeMode::Switch)?
+            upgrade_remote(exchange, UpgradeMode::Switch, options.store_timeout)?
         }
         UpgradeMode::Refuse => match verify_local_upgrade(exchange) {
             // The claim cannot be sent again, so only a settlement ends its doubt.
@@ -84,7 +88,7 @@ pub(super) fn push_commits(
             }
             result => result?,
         },
-        mode => upgrade_remote(exchange, mode)?,
+        mode => upgrade_remote(exchange, mode, options.store_timeout)?,
     }
     if exchange.report.staged_version.is_some() {
         return Ok(PushResult::Accepted(None));

@@ -1,8 +1,10 @@
 //! Publishing the clone's migrations.
 
+use std::time::Duration;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{CommitKind, Entry};
-use anabranch_protocol::{ExpectedHistory, PushStatus, UpgradeProgress, UpgradeState};
+use anabranch_protocol::{ExpectedHistory, PushStatus, UpgradeGoal, UpgradeProgress, UpgradeState};
 use anabranch_table::{RootHash, SchemaVersion};
 use anabranch_tree::Direction;
 use itertools::Itertools;
@@ -23,13 +25,21 @@ pub enum UpgradeMode {
     Refuse,
     /// The remote builds the next version and keeps accepting the current one.
     Stage,
-    /// The remote builds and switches to each version.
+    /// The remote builds each version, waits for the stores that build it too, and switches to it.
     Switch,
 }
 
 /// Advances the remote to the clone's version, or stages its next one. The commits written before
 /// each migration go first, since the migration may succeed only on the rows that they corrected.
-pub(super) fn upgrade_remote(exchange: &mut Exchange, mode: UpgradeMode) -> StepResult<()> {
+pub(super) fn upgrade_remote(
+    exchange: &mut Exchange,
+    mode: UpgradeMode,
+    store_timeout: Option<Duration>,
+) -> StepResult<()> {
+    let goal = match mode {
+        UpgradeMode::Switch => UpgradeGoal::Switch { store_timeout },
+        UpgradeMode::Refuse | UpgradeMode::Stage => UpgradeGoal::Stage,
+    };
     let chain = exchange.call_remote(|remote, stores| remote.request_status(stores))?.chain;
     let (head, options) = (exchange.update.get_head().clone(), exchange.connections.get_options());
     require_common_chain(&head, &chain, "the remote")?;
@@ -49,14 +59,13 @@ pub(super) fn upgrade_remote(exchange: &mut Exchange, mode: UpgradeMode) -> Step
         }
         let entry = exchange.update.state.branch.get_last_upstream_entry();
         let (state, must_restart) = exchange.run_unlocked(|remote, _| {
-            let (name, should_switch) = (remote.get_name(), mode == UpgradeMode::Switch);
             let history = ExpectedHistory { database_id: remote.database_id, entry };
             remote.client.upgrade(
-                name,
+                remote.get_name(),
                 history,
                 file,
                 info.chain_hash,
-                should_switch,
+                goal,
                 &mut report_progress,
             )
         })?;

@@ -143,11 +143,8 @@ fn compute_migration(
     if is_marked(&update.state, plan) {
         report.is_resumed = true;
     } else {
-        // That hash needs chunks of a lazy clone's root, which may have expired.
-        let compute_root = || update.get_history().compute_root_hash(update.get_head());
-        let source_root =
-            (!update.state.mode.is_lazy).then(compute_root).transpose()?.unwrap_or_default();
         let (version, chain_hash) = (file.version, plan.schema().chain_hash);
+        let source_root = Default::default();
         update.state.migration = Some(MigrationMarker { version, chain_hash, source_root });
         update.save()?;
     }

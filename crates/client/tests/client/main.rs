@@ -1,6 +1,7 @@
 //! Tests of the library against a remote with real sockets and disks.
 
 mod aborted_keys;
+mod background_builds;
 mod backlogs;
 mod backups;
 mod branches;

@@ -40,8 +40,12 @@ pub const TRACKER_MIGRATIONS: [&str; 3] = [
 pub const TRACKER_ROWS: &str = "INSERT INTO issues (id) VALUES ('a'), ('b');
      INSERT INTO events VALUES ('e1', 'a', 'created'), ('e2', 'b', 'created');";
 
-pub const SWITCH: PushOptions =
-    PushOptions { remote: None, upgrade: UpgradeMode::Switch, recovers_lost_commits: false };
+pub const SWITCH: PushOptions = PushOptions {
+    remote: None,
+    upgrade: UpgradeMode::Switch,
+    store_timeout: None,
+    recovers_lost_commits: false,
+};
 
 pub const INCREMENT: &str = "UPDATE issues SET view_count = view_count + 1";
 

@@ -164,7 +164,7 @@ impl Benchmark<'_> {
                     Default::default(),
                     file,
                     chain_hash,
-                    true,
+                    anabranch_protocol::UpgradeGoal::Switch { store_timeout: None },
                     &mut |_| {},
                 )?;
                 ensure!(matches!(state, UpgradeState::Switched { .. }), "upgrade: {state:?}");

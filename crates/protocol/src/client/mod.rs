@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use self::router::{Router, Target};
+pub use self::sync::UpgradeGoal;
 use crate::{
     BranchPath, Change, Credentials, Failure, Fence, LeaseId, RemoteError, RemoteUrl, Request,
 };

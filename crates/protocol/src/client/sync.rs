@@ -1,6 +1,7 @@
 //! The calls that a clone makes to push, pull and upgrade.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Entry, Parent};
@@ -16,6 +17,18 @@ use crate::{
 
 /// The most commits that one request settles. Other pushes wait while the leader looks them up.
 const SETTLEMENT_PAGE_LENGTH: usize = 1024;
+
+/// Where [`RemoteClient::upgrade`] ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UpgradeGoal {
+    /// The remote builds the version and keeps accepting the current one.
+    Stage,
+    /// The remote builds the version and switches to it.
+    Switch {
+        /// The longest wait for stores that build the version. The default is 30 minutes.
+        store_timeout: Option<Duration>,
+    },
+}
 
 impl RemoteClient {
     /// Pushes and pulls in one round trip. A request without commits goes to any node.
@@ -134,8 +147,8 @@ impl RemoteClient {
         Ok(settlement)
     }
 
-    /// Makes the remote build the version that `migration` creates and, if `should_switch`, switch
-    /// to it. Returns when the state is no longer [`UpgradeState::Building`]. The upgrade goes on
+    /// Makes the remote build the version that `migration` creates and reach `goal`.
+    /// Returns when the state is no longer [`UpgradeState::Building`]. The upgrade goes on
     /// if the caller stops, and a repeated call waits for the same upgrade.
     pub fn upgrade(
         &self,
@@ -143,11 +156,15 @@ impl RemoteClient {
         history: ExpectedHistory,
         migration: MigrationFile,
         chain_hash: ChainHash,
-        should_switch: bool,
+        goal: UpgradeGoal,
         report_progress: &mut dyn FnMut(&UpgradeProgress),
     ) -> Result<UpgradeState> {
         let path = self.create_path(branch)?;
-        let poll = Request::PollUpgrade { path: path.clone(), chain_hash };
+        let (should_switch, store_timeout) = match goal {
+            UpgradeGoal::Stage => (false, None),
+            UpgradeGoal::Switch { store_timeout } => (true, store_timeout),
+        };
+        let poll = Request::PollUpgrade { path: path.clone(), chain_hash, store_timeout };
         let start = Change::StartUpgrade { path, history, migration, chain_hash, should_switch };
         self.make_change::<()>(start.clone())?;
         loop {

@@ -13,6 +13,8 @@ mod scope;
 mod script;
 mod sync;
 
+use std::time::Duration;
+
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::{EntryReference, Parent, TimelineQuery};
 use anabranch_store::{ChunkHash, PackedChunks};
@@ -63,7 +65,8 @@ pub enum Request {
     /// Invalidates the pushes of `clone` up to `push_epoch`. Replies with a [`Settlement`].
     SettleCommits { path: BranchPath, clone: CloneId, push_epoch: u64, commits: Vec<Parent> },
     /// Waits briefly for the upgrade to `chain_hash` to end. Replies with an [`UpgradeState`].
-    PollUpgrade { path: BranchPath, chain_hash: ChainHash },
+    /// `store_timeout` limits how long this leader delays the switch for stores that build the version.
+    PollUpgrade { path: BranchPath, chain_hash: ChainHash, store_timeout: Option<Duration> },
     /// Replies with a [`DatabaseStatus`].
     GetDatabaseStatus { database: String },
     /// Replies with the [`CloneRecord`]s of the clones that have contacted `database`.
@@ -113,7 +116,7 @@ impl Request {
             | Self::GetBranch { .. }
             | Self::GetChunks { .. }
             | Self::GetMigrations { .. }
-            | Self::PollUpgrade { .. }
+            | Self::PollUpgrade { store_timeout: None, .. }
             | Self::GetDatabaseStatus { .. }
             | Self::ListClones { .. }
             | Self::GetBackup { .. }
@@ -130,6 +133,7 @@ impl Request {
             | Self::FindMissingChunks { .. }
             | Self::PutChunks { .. }
             | Self::SettleCommits { .. }
+            | Self::PollUpgrade { .. }
             | Self::Change(_, Change::CreateBranch { .. } | Change::DeleteBranch { .. }) => {
                 Role::Write
             }

@@ -147,6 +147,21 @@ pub struct PullRequest {
     pub accepts_tree_difference: bool,
     /// Whether to wait, for about a second at most, until the log is longer than `after`.
     pub should_wait: bool,
+    /// How far the caller's store is with the staged version.
+    pub build: Option<BuildReport>,
+}
+
+/// A store's progress with the staged version. The remote delays the switch while it advances.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildReport {
+    /// A random number that all reports of one fetch daemon share.
+    pub builder_id: u64,
+    /// The chain hash of the version.
+    pub chain_hash: ChainHash,
+    /// Changes whenever the build has advanced.
+    pub progress_count: u64,
+    /// Whether the store has the version, or has given up.
+    pub is_finished: bool,
 }
 
 /// The answer to a [`SyncRequest`].

@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anabranch_migrate::{MigrateError, MigrationRun};
-use anabranch_protocol::{UpgradeFailure, UpgradeProgress};
+use anabranch_protocol::{BuildReport, UpgradeFailure, UpgradeProgress};
 use anabranch_store::{FileSystem, OsFileSystem};
 use anabranch_table::RootHash;
 use parking_lot::{Condvar, Mutex};
 
+use super::stores::{StoreBuilds, StoreCounts};
 use crate::error::ServerError;
 
 pub(crate) struct Build {
@@ -19,6 +20,19 @@ pub(crate) struct Build {
     pub(super) is_cancelled: Arc<AtomicBool>,
     status: Mutex<BuildStatus>,
     changed: Condvar,
+    stores: Mutex<StoreBuilds>,
+    pub store_wait: Mutex<StoreWait>,
+}
+
+/// A leader's wait for the stores that build the version.
+#[derive(Default)]
+pub(crate) struct StoreWait {
+    /// When the remote was ready to switch.
+    pub start_time: Option<Instant>,
+    /// The shortest limit that a client has set.
+    pub timeout: Option<Duration>,
+    /// Present while a store is building.
+    pub progress: Option<UpgradeProgress>,
 }
 
 #[derive(Clone, Default)]
@@ -39,8 +53,27 @@ pub(crate) struct BuildStatus {
 
 impl Build {
     pub(super) fn new(directory: PathBuf) -> Self {
-        let (is_cancelled, status, changed) = Default::default();
-        Self { directory, start_time: Instant::now(), is_cancelled, status, changed }
+        let (is_cancelled, status, changed, stores, store_wait) = Default::default();
+        let start_time = Instant::now();
+        Self { directory, start_time, is_cancelled, status, changed, stores, store_wait }
+    }
+
+    pub fn get_progress(&self) -> UpgradeProgress {
+        let store_progress = self.store_wait.lock().progress.clone();
+        store_progress.unwrap_or_else(|| self.status.lock().progress.clone())
+    }
+
+    pub(super) fn record_store_build(&self, report: BuildReport) {
+        self.stores.lock().record_report(report, Instant::now());
+    }
+
+    pub fn count_stores(&self) -> StoreCounts {
+        self.stores.lock().count_stores(Instant::now())
+    }
+
+    pub fn limit_store_wait(&self, timeout: Duration) {
+        let mut wait = self.store_wait.lock();
+        wait.timeout = Some(wait.timeout.map_or(timeout, |earlier| earlier.min(timeout)));
     }
 
     pub fn get_status(&self) -> BuildStatus {

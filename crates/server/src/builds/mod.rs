@@ -2,6 +2,7 @@
 
 mod build;
 mod builder;
+mod stores;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -12,14 +13,15 @@ use std::time::Duration;
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Entry, HistoryError};
 use anabranch_migrate::MigrationRun;
-use anabranch_protocol::UpgradeState;
+use anabranch_protocol::{BranchPath, BuildReport, UpgradeState};
 use anabranch_store::{FileSystem, OsFileSystem};
-use anabranch_table::RootHash;
+use anabranch_table::{ChainHash, RootHash};
 use parking_lot::Mutex;
 
-pub(crate) use self::build::describe_failure;
-use self::build::{Build, BuildStatus};
+use self::build::BuildStatus;
+pub(crate) use self::build::{Build, describe_failure};
 use self::builder::Builder;
+pub(crate) use self::stores::StoreCounts;
 use crate::error::{Result, ServerError};
 use crate::state::{PendingUpgrade, State, UpgradeId};
 use crate::state_store::StateStore;
@@ -55,13 +57,31 @@ impl Builds {
         self.builds.lock().get(&id).cloned()
     }
 
+    /// Returns the build of the active upgrade of `path`, if that leads to `chain_hash`.
+    pub fn find_active_build(
+        &self,
+        state: &State,
+        path: &BranchPath,
+        chain_hash: ChainHash,
+    ) -> Option<Arc<Build>> {
+        let upgrade = state.find_active_upgrade(path).filter(|it| it.chain_hash == chain_hash)?;
+        self.find_build(upgrade.id)
+    }
+
+    pub fn record_store_build(&self, path: &BranchPath, report: BuildReport) {
+        let state = self.states.get_applied();
+        if let Some(build) = self.find_active_build(&state, path, report.chain_hash) {
+            build.record_store_build(report);
+        }
+    }
+
     pub fn describe_upgrade(&self, upgrade: &PendingUpgrade) -> UpgradeState {
         match &upgrade.failure {
             Some(failure) => UpgradeState::Failed(failure.clone()),
             None if upgrade.is_built && !upgrade.should_switch => UpgradeState::Staged,
             None => {
-                let status = self.find_build(upgrade.id).map(|build| build.get_status());
-                UpgradeState::Building(status.unwrap_or_default().progress)
+                let progress = self.find_build(upgrade.id).map(|build| build.get_progress());
+                UpgradeState::Building(progress.unwrap_or_default())
             }
         }
     }

@@ -237,8 +237,8 @@ impl ClientService {
             R::GetMigrations { path, after } => {
                 pages.reply_with_migrations(state, path, after).await
             }
-            R::PollUpgrade { path, chain_hash } => {
-                encode_result(upgrades.poll_upgrade(&state, &path, chain_hash).await)
+            R::PollUpgrade { path, chain_hash, store_timeout } => {
+                encode_result(upgrades.poll_upgrade(&state, &path, chain_hash, store_timeout).await)
             }
             R::GetDatabaseStatus { database } => {
                 reply_blocking(reporter, move |it| it.get_database_status(&state, &database)).await

@@ -60,6 +60,7 @@ pub(crate) struct SyncHandler {
     pub lazy: Arc<LazyHandler>,
     pub last_seen: Arc<LastSeenTracker>,
     pub metrics: Arc<Metrics>,
+    pub builds: Arc<crate::builds::Builds>,
 }
 
 impl SyncHandler {
@@ -92,6 +93,9 @@ impl SyncHandler {
             script_status: None,
         };
         if commits.is_empty() && scripts.is_none() {
+            if let Some(report) = scope.pull.as_ref().and_then(|pull| pull.build) {
+                self.builds.record_store_build(&scope.path, report);
+            }
             let state = self.read_pull_state(&scope).await?;
             authorize_token(&state, token_hash, Role::Read)?;
             let result = self.check_scope(&state, &scope);

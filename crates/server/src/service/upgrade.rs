@@ -93,8 +93,13 @@ impl UpgradeHandler {
         earlier: &State,
         path: &BranchPath,
         chain_hash: ChainHash,
+        store_timeout: Option<Duration>,
     ) -> Result<UpgradeState> {
         self.cluster.get_leadership()?;
+        let build = self.builds.find_active_build(earlier, path, chain_hash);
+        if let Some((build, timeout)) = build.zip(store_timeout) {
+            build.limit_store_wait(timeout);
+        }
         let mut upgrades = self.states.watch_upgrades();
         let get_state = || {
             let state = self.states.get_successor(earlier)?;

@@ -8,6 +8,7 @@ use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_protocol::{BranchPath, UpgradeFailure};
 use anabranch_table::Snapshot;
 
+use super::store_wait::should_wait_for_stores;
 use super::target::UpgradeTarget;
 use crate::builds::{Builds, describe_failure};
 use crate::cluster_handle::{ClusterHandle, count_quorum_peers};
@@ -110,6 +111,10 @@ impl UpgradeCoordinator {
             return Ok(());
         }
         if upgrade.should_switch {
+            let row_count = plan.count_input_rows(&self.storage.history.get_head(&branch)?);
+            if should_wait_for_stores(&self.cluster, upgrade.id, &build, row_count).await? {
+                return Ok(());
+            }
             // A branch that follows another one must accept what a late commit could bring there.
             let state = self.states.get_applied();
             let is_new = !(state.get_database(&path.database)?.branches.values())

@@ -7,6 +7,7 @@
 mod coordinator;
 mod retirement;
 mod runs;
+mod store_wait;
 mod target;
 
 pub(crate) use self::coordinator::UpgradeCoordinator;

@@ -38,7 +38,7 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
         R::GetBranch { path: path(), version: Some(version), oldest_version: None },
         R::GetChunks { hashes: vec![ChunkHash([1; 32])], lease: None },
         R::GetMigrations { path: path(), after: SchemaVersion(0) },
-        R::PollUpgrade { path: path(), chain_hash },
+        R::PollUpgrade { path: path(), chain_hash, store_timeout: None },
         R::GetDatabaseStatus { database: database() },
         R::ListClones { database: database() },
         R::GetBackup { database: database() },

@@ -157,7 +157,10 @@ impl TestClone {
             history,
             file,
             chain_hash,
-            should_switch,
+            match should_switch {
+                true => anabranch_protocol::UpgradeGoal::Switch { store_timeout: None },
+                false => anabranch_protocol::UpgradeGoal::Stage,
+            },
             &mut |_| {},
         )
     }

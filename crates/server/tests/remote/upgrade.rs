@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::ConflictKind;
-use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, PushStatus, SyncRequest, UpgradeState};
+use anabranch_protocol::{
+    BranchPath, BuildReport, DEFAULT_BRANCH, PushStatus, SyncRequest, UpgradeGoal, UpgradeProgress,
+    UpgradeState,
+};
 use anabranch_server::testing::TestCluster;
 use anabranch_table::SchemaVersion;
 
@@ -248,4 +252,52 @@ fn version_with_known_clones_is_retired_only_by_force() {
     assert_eq!(old.push(&late), PushStatus::RetiredVersion(SchemaVersion(1)));
     let error = old.client.get_branch(DEFAULT_BRANCH, Some(SchemaVersion(1))).unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::SchemaVersion);
+}
+
+#[test]
+fn switch_waits_for_the_stores_that_report_progress_unless_its_timeout_ends() {
+    let cluster = TestCluster::start(3);
+    let mut admin = create_tracker(&cluster);
+    admin.write(&format_bulk_insert(1, 25_000));
+    for (text, ends_by_timeout) in [(REKEY, false), (UNIQUE_TITLES, true)] {
+        assert_eq!(admin.request_upgrade(text, false).unwrap(), UpgradeState::Staged);
+        let version = admin.branch.get_version();
+        let file = admin.client.get_migrations(DEFAULT_BRANCH, version).unwrap().staged.unwrap();
+        let (_, chain_hash) = admin.send(SyncRequest::default()).unwrap().staged.unwrap();
+        // Each node serves one store.
+        let stores =
+            [0, 1, 2].map(|it| TestClone::download(create_node_client(&cluster, it), None));
+        let report = |finished_count: u64| {
+            for (builder_id, store) in (0..).zip(&stores) {
+                let (mut request, is_finished) =
+                    (store.create_request(&[]), builder_id < finished_count);
+                request.pull.as_mut().unwrap().build =
+                    Some(BuildReport { builder_id, chain_hash, progress_count: 0, is_finished });
+                store.send(request).unwrap();
+            }
+        };
+        // A node ignores reports until it has applied the upgrade, which the first pull ensures.
+        report(1);
+        report(1);
+        let switch = |store_timeout, observe: &mut dyn FnMut(&UpgradeProgress)| {
+            let (goal, history) = (UpgradeGoal::Switch { store_timeout }, Default::default());
+            admin.client.upgrade(DEFAULT_BRANCH, history, file.clone(), chain_hash, goal, observe)
+        };
+        let mut finished_counts = Vec::new();
+        let state = switch(None, &mut |progress| {
+            if progress.phase != "waiting for stores" {
+                return report(finished_counts.last().map_or(1, |count| count + 1));
+            }
+            assert_eq!(progress.total, 3);
+            finished_counts.push(progress.done);
+            match ends_by_timeout {
+                true => drop(switch(Some(Duration::ZERO), &mut |_| report(1)).unwrap()),
+                false => report(progress.done + 1),
+            }
+        });
+        assert!(matches!(state, Ok(UpgradeState::Switched { .. })), "{state:?}");
+        finished_counts.dedup();
+        assert_eq!(finished_counts, if ends_by_timeout { vec![1] } else { vec![1, 2] });
+        admin.migrate();
+    }
 }

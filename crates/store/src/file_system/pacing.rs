@@ -54,6 +54,12 @@ impl BulkPriority {
         })
     }
 
+    /// Lowers the calling thread to this priority for the rest of its life. It must precede the
+    /// thread's first file operation.
+    pub fn apply_to_current_thread(self) {
+        platform::set_priority(self);
+    }
+
     /// Returns the priority of the calling thread, or `None` if it is not a bulk thread.
     pub(super) fn get_current() -> Option<Self> {
         thread_local!(static PRIORITY: Option<BulkPriority> = platform::read_priority());

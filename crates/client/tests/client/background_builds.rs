@@ -1,0 +1,126 @@
+//! A fetch daemon builds the next version ahead, so that the cost of `migrate` does not follow the data.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anabranch_client::{ConflictPolicy, Options, Progress, PushOptions, Side, UpgradeMode};
+use anabranch_store::{DiskStore, OsFileSystem};
+use parking_lot::Mutex;
+
+use crate::support::{
+    Remote, SWITCH, TRACKER_MIGRATIONS, TRACKER_ROWS, TestClone, assert_converged,
+    format_event_insert, measure_directory,
+};
+
+const STAGE: PushOptions = PushOptions { upgrade: UpgradeMode::Stage, ..SWITCH };
+
+/// Returns a remote whose further clones share a store, and a clone with a store of its own.
+fn start_large_remote() -> (Remote, TestClone) {
+    let rows_sql = format!("{TRACKER_ROWS} {}", format_event_insert(30_000));
+    let remote = Remote::start(&TRACKER_MIGRATIONS, &rows_sql);
+    let admin = remote.create_clone("admin");
+    (Remote { shares_store: true, ..remote }, admin)
+}
+
+/// Calls `run` while a fetch daemon follows the shared store.
+fn run_with_daemon(remote: &Remote, run: impl FnOnce()) {
+    struct StopOnDrop<'a>(&'a AtomicBool);
+    impl Drop for StopOnDrop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+    let (daemon, should_stop) = (remote.create_clone("daemon"), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| daemon.follow(None, &should_stop).unwrap());
+        let _stop = StopOnDrop(&should_stop);
+        run();
+    });
+}
+
+#[track_caller]
+fn wait_until(description: &str, is_reached: impl Fn() -> bool) {
+    let start_time = Instant::now();
+    while !is_reached() {
+        assert!(start_time.elapsed() < Duration::from_secs(120), "timed out until {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn count_references(remote: &Remote, prefix: &str) -> usize {
+    let store = DiskStore::open(Arc::new(OsFileSystem), &remote.get_store_directory().unwrap());
+    store.unwrap().list_references(prefix).unwrap().len()
+}
+
+/// Migrates the clone `name`, and returns the phases of its bulk work.
+fn list_migration_phases(remote: &Remote, name: &str) -> Vec<String> {
+    let phases = Arc::new(Mutex::new(Vec::new()));
+    let recorded = Arc::clone(&phases);
+    let record = move |progress: &Progress| recorded.lock().push(progress.phase.clone());
+    let options = Options { progress: Some(Arc::new(record)), ..remote.get_options() };
+    remote.open_clone(name, options).migrate_from_remote();
+    let mut phases = std::mem::take(&mut *phases.lock());
+    phases.retain(|phase| phase != "applying log entries");
+    phases
+}
+
+#[test]
+fn plain_upgrade_leaves_no_bulk_work_to_the_clones_of_an_active_store() {
+    let (remote, admin) = start_large_remote();
+    let clone = remote.create_clone("clone");
+    clone.commit_sql("INSERT INTO events VALUES ('late', 'b', 'pending')");
+    run_with_daemon(&remote, || {
+        admin.migrate_to(2);
+        admin.push(STAGE).unwrap();
+        wait_until("the store has built the version", || {
+            count_references(&remote, "migration-") == 1
+        });
+        // Propagating this many rows at once would run the rekey again.
+        let writer = remote.create_clone("writer");
+        writer.commit_sql(&format_event_insert(5000).replace("'n' ||", "'m' ||"));
+        writer.sync();
+        admin.push(SWITCH).unwrap();
+        wait_until("the daemon has switched", || count_references(&remote, "mirror-") >= 2);
+        assert_eq!(list_migration_phases(&remote, "clone"), [""; 0]);
+    });
+    assert!(measure_directory(clone.get_directory()) < 256 << 10);
+    assert_converged(&remote, &[&clone, &admin]);
+    assert_eq!(clone.query("SELECT count(*), sum(kind = 'pending') FROM events"), "35003|1");
+}
+
+#[test]
+fn daemon_builds_the_versions_that_were_published_without_it() {
+    let (remote, admin) = start_large_remote();
+    let clone = remote.create_clone("clone");
+    clone.commit_sql("UPDATE issues SET title = 'ours' WHERE id = 'a'");
+    admin.migrate_to(3);
+    admin.push(PushOptions { store_timeout: Some(Duration::ZERO), ..SWITCH }).unwrap();
+    admin.commit_sql("UPDATE issues SET title = 'theirs' WHERE id = 'a'");
+    admin.sync();
+    let should_stop = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| clone.follow(None, &should_stop).unwrap());
+        wait_until("the store has both versions", || count_references(&remote, "migration-") == 2);
+        should_stop.store(true, Ordering::Relaxed);
+    });
+    assert_eq!(list_migration_phases(&remote, "clone"), [""; 0]);
+    clone.repository.sync(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+    assert_converged(&remote, &[&clone, &admin]);
+    assert_eq!(admin.query("SELECT title FROM issues WHERE id = 'a'"), "ours");
+}
+
+#[test]
+fn cancelled_upgrade_releases_the_result_of_the_daemon() {
+    let (remote, admin) = start_large_remote();
+    run_with_daemon(&remote, || {
+        admin.migrate_to(2);
+        admin.push(STAGE).unwrap();
+        wait_until("the store has built the version", || {
+            count_references(&remote, "migration-") == 1
+        });
+        remote.cluster.create_client("tracker").cancel_upgrade("main").unwrap();
+        wait_until("the result is released", || count_references(&remote, "migration-") == 0);
+        assert_eq!(count_references(&remote, "source-"), 0);
+    });
+}

@@ -1,0 +1,274 @@
+//! Builds a store's next schema version in the background, so that no clone's upgrade waits for it.
+//!
+//! The build starts when a reply announces the version. Until the remote switches, the result is
+//! propagated to the mirror's head again and again, so the switch adds only the last few commits.
+//! Nothing depends on it: it only fills the [`RunCache`]. See `journal/building-ahead.md`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anabranch_base::ErrorCode;
+use anabranch_history::{Branch, History};
+use anabranch_migrate::Plan;
+use anabranch_protocol::{BuildReport, SyncReply};
+use anabranch_store::BulkPriority;
+use anabranch_table::{ChainHash, SchemaVersion};
+use anabranch_tree::NodeStore;
+
+use crate::run_cache::is_large;
+use crate::{
+    MirrorError, MirrorStore, Mirrors, RemoteLog, Result, RunCache, VersionRange, Warning,
+};
+
+/// The least pause between two propagations.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+/// A pause is at least this many times as long as the propagation before it.
+const FOLLOW_PAUSE_FACTOR: u32 = 2;
+/// The most propagations that may shrink the lag before the build is reported as finished.
+const MAX_CATCH_UP_COUNT: u32 = 8;
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A low estimate of the disk space that a migration needs for each row that it reads.
+const BYTES_PER_ROW: u64 = 128;
+
+/// The version that a store needs next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Target {
+    version: SchemaVersion,
+    chain_hash: ChainHash,
+}
+
+/// What a build's thread shares with the daemon.
+#[derive(Default)]
+struct BuildState {
+    should_stop: Arc<AtomicBool>,
+    /// Whether the remote has dropped the upgrade, so that the build removes what it has written.
+    is_abandoned: AtomicBool,
+    /// Whether the remote has switched to the version.
+    is_published: AtomicBool,
+    /// Whether the switch need not wait for this store any longer.
+    is_finished: AtomicBool,
+    progress_count: AtomicU64,
+}
+
+struct Build {
+    target: Target,
+    state: Arc<BuildState>,
+    thread: JoinHandle<()>,
+}
+
+/// Runs one build at a time for a fetch daemon. Dropping it stops the build and keeps its checkpoints.
+pub(crate) struct UpgradeBuilder {
+    id: u64,
+    /// The chain hash of the remote's staged version.
+    staged: Option<ChainHash>,
+    /// The last build. It may have been told to stop.
+    build: Option<Build>,
+}
+
+impl UpgradeBuilder {
+    pub fn new() -> Self {
+        Self { id: rand::random(), staged: None, build: None }
+    }
+
+    /// Starts or stops a build according to `reply`, which has brought a mirror to `branch`.
+    pub fn follow_reply(&mut self, mirrors: &Mirrors, branch: &Branch, reply: &SyncReply) {
+        let version = SchemaVersion(branch.get_version().0 + 1);
+        let published = reply.chain.get(version.0 as usize - 1).map(|info| info.chain_hash);
+        let staged = reply.staged.filter(|staged| staged.0 == version).map(|staged| staged.1);
+        let target = (published.or(staged).map(|chain_hash| Target { version, chain_hash }))
+            .filter(|_| !reply.irreproducible_versions.contains(&version));
+        self.staged = reply.staged.filter(|_| target.is_some()).map(|staged| staged.1);
+        if let Some(build) = self.build.as_ref().filter(|build| !build.state.should_stop()) {
+            let is_published =
+                reply.chain.iter().any(|it| it.chain_hash == build.target.chain_hash);
+            let was_published = build.state.is_published.swap(is_published, Ordering::Relaxed);
+            // A build that failed on earlier rows gets another attempt on the final ones.
+            let should_retry = is_published && !was_published && build.thread.is_finished();
+            if target == Some(build.target) && !should_retry {
+                return;
+            }
+            build.state.is_abandoned.store(!is_published, Ordering::Relaxed);
+            build.stop();
+        }
+        let Some(target) = target else { return };
+        let state =
+            Arc::new(BuildState { is_published: published.is_some().into(), ..Default::default() });
+        let (store, remote) = (mirrors.get_store().clone(), mirrors.get_remote_log().clone());
+        let mut job = BuildJob { store, remote, target, state: Arc::clone(&state), plan: None };
+        let previous = self.build.take();
+        let run = move || {
+            previous.map(|build| build.thread.join());
+            BulkPriority::Low.apply_to_current_thread();
+            job.run_until_stopped();
+        };
+        // If no thread can start, the next reply tries again.
+        let thread = std::thread::Builder::new().name("upgrade-builder".into()).spawn(run);
+        self.build = thread.ok().map(|thread| Build { target, state, thread });
+    }
+
+    /// Returns the progress toward the remote's staged version, which may follow the one being built.
+    pub fn create_report(&self) -> Option<BuildReport> {
+        let (chain_hash, Build { target, state, .. }) = (self.staged?, self.build.as_ref()?);
+        Some(BuildReport {
+            builder_id: self.id,
+            chain_hash,
+            progress_count: state.progress_count.load(Ordering::Relaxed),
+            is_finished: target.chain_hash == chain_hash && state.is_finished(),
+        })
+    }
+
+    pub fn is_building(&self) -> bool {
+        self.build.as_ref().is_some_and(|build| !build.state.is_finished())
+    }
+}
+
+impl Drop for UpgradeBuilder {
+    fn drop(&mut self) {
+        if let Some(build) = self.build.take() {
+            build.stop();
+            drop(build.thread.join());
+        }
+    }
+}
+
+impl Build {
+    fn stop(&self) {
+        self.state.should_stop.store(true, Ordering::Release);
+        self.thread.thread().unpark();
+    }
+}
+
+impl BuildState {
+    fn should_stop(&self) -> bool {
+        self.should_stop.load(Ordering::Acquire)
+    }
+
+    fn is_finished(&self) -> bool {
+        self.is_finished.load(Ordering::Relaxed)
+    }
+
+    fn record_progress(&self) {
+        self.progress_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+struct BuildJob {
+    store: MirrorStore,
+    remote: RemoteLog,
+    target: Target,
+    state: Arc<BuildState>,
+    plan: Option<Arc<Plan>>,
+}
+
+impl BuildJob {
+    fn run_until_stopped(&mut self) {
+        let (Target { version, chain_hash }, state) = (self.target, Arc::clone(&self.state));
+        let had_result = RunCache::contains(&self.store, &chain_hash).unwrap_or(true);
+        let result = self.follow_mirror();
+        state.is_finished.store(true, Ordering::Relaxed);
+        match result {
+            Err(error) if !state.should_stop() => {
+                let cause = error.to_string();
+                self.store.report_warning(&Warning::BuildFailed { version, cause });
+                // The clones need the space more than a later attempt needs the checkpoints.
+                RunCache::discard_unfinished(&self.store, version, &chain_hash).ok();
+                return;
+            }
+            _ => {}
+        }
+        while !state.should_stop() && !state.is_published.load(Ordering::Relaxed) {
+            std::thread::park_timeout(RETRY_INTERVAL);
+        }
+        if state.is_abandoned.load(Ordering::Relaxed) {
+            // What remains after an error is released when the store's clones pass the version.
+            RunCache::discard_unfinished(&self.store, version, &chain_hash).ok();
+            if !had_result {
+                RunCache::discard_result(&self.store, version, &chain_hash).ok();
+            }
+        }
+    }
+
+    fn follow_mirror(&mut self) -> Result<()> {
+        let mut catch_up_count = 0;
+        while !self.state.should_stop() {
+            let (start_time, is_final) =
+                (Instant::now(), self.state.is_published.load(Ordering::Relaxed));
+            match self.advance_result() {
+                Ok(true) if !is_final => self.state.record_progress(),
+                Ok(_) => break,
+                Err(error) if error.get_code() == ErrorCode::Unavailable => {
+                    std::thread::park_timeout(RETRY_INTERVAL);
+                    continue;
+                }
+                Err(error) => return Err(error),
+            }
+            catch_up_count += u32::from(catch_up_count < MAX_CATCH_UP_COUNT);
+            let duration = start_time.elapsed();
+            if duration < FOLLOW_INTERVAL || catch_up_count == MAX_CATCH_UP_COUNT {
+                self.state.is_finished.store(true, Ordering::Relaxed);
+                std::thread::park_timeout(FOLLOW_INTERVAL.max(duration * FOLLOW_PAUSE_FACTOR));
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings the store's result to the mirror's head. Returns whether later heads are worth following.
+    fn advance_result(&mut self) -> Result<bool> {
+        let (store, state) = (self.reopen_store()?, Arc::clone(&self.state));
+        let _guard = store.chunks.begin_write()?;
+        let mirrors = Mirrors::open(&store, self.remote.clone())?;
+        let range = VersionRange::from_version(SchemaVersion(self.target.version.0 - 1));
+        let Some(mirror) = mirrors.get_catalog().read_mirror(range)? else { return Ok(false) };
+        let input = store.history.get_head(&mirror.branch)?;
+        if !is_large(&input) {
+            return Ok(false);
+        }
+        let Some(plan) = self.find_plan(&mirror.branch)? else { return Ok(false) };
+        if !RunCache::has_started(&store, &plan)? {
+            require_free_space(&store, plan.count_input_rows(&input) * BYTES_PER_ROW)?;
+        }
+        RunCache::new(&store, &plan)
+            .with_suspension(&|| state.should_stop())
+            .advance_result(&input)?;
+        // Each propagation of such a plan repeats a bulk step.
+        Ok(!plan.needs_recomputation())
+    }
+
+    /// Returns a new view of the store. With the daemon's, a sync of the mirror would wait for the
+    /// build's writes, and an old one would keep removed segments open.
+    fn reopen_store(&mut self) -> Result<MirrorStore> {
+        let (chunks, state) = (Arc::new(self.store.chunks.reopen()?), Arc::clone(&self.state));
+        let context = (self.store.history.get_context().clone())
+            .with_nodes(&NodeStore::new(Arc::clone(&chunks) as _))
+            .with_priority(BulkPriority::Low)
+            .with_cancellation(Arc::clone(&state.should_stop))
+            .with_progress(move |_| state.record_progress());
+        let history = History::new(context);
+        self.store = MirrorStore { chunks, history, local_source: None, ..self.store.clone() };
+        Ok(self.store.clone())
+    }
+
+    /// Returns `None` if the remote no longer has the target's migration.
+    fn find_plan(&mut self, branch: &Branch) -> Result<Option<Arc<Plan>>> {
+        if self.plan.is_none() {
+            let RemoteLog { client, branch_name, .. } = &self.remote;
+            let migrations = client.get_migration_page(branch_name, branch.get_version())?;
+            let file = migrations.published.first().or(migrations.staged.as_ref());
+            let plan =
+                file.map(|file| self.store.history.compile_plan(branch, file)).transpose()?;
+            self.plan = plan.filter(|plan| plan.schema().chain_hash == self.target.chain_hash);
+        }
+        Ok(self.plan.clone())
+    }
+}
+
+fn require_free_space(store: &MirrorStore, required_bytes: u64) -> Result<()> {
+    match store.chunks.get_file_system().get_free_bytes(store.chunks.directory()) {
+        Some(free_bytes) if free_bytes < required_bytes => {
+            Err(MirrorError::LowDiskSpace { free_bytes, required_bytes })
+        }
+        _ => Ok(()),
+    }
+}

@@ -10,26 +10,29 @@ The clone report, by a model.
 
 ## Cause
 
-The automatic collection outlived the command that started it, and removed segments while they were copied.
+The automatic collection outlived the command that started it, and removed segments while they were copied. A copy breaks only if it
+has listed the directory, or read the collector's new segment, before that segment was complete, and reaches an old segment after its removal.
 
-## Fix
+## Options
 
-The collector reports on a pipe when it has finished with the store inside the clone, and the command exits only then. It holds no
-lock while it waits. If the collector has to wait for another writer for more than 1 s, it reports at once, so that no command
-waits for a paused process.
+| Option | Outcome |
+|---|---|
+| The command waits until the collector has finished with the clone's directory | The first fix. A rekey of 5 million events took 15 s instead of 3 s, and one of 50 million 158 s |
+| The next command removes the segments | Rejected without code. It needs a stored list of files to delete, which a restore in place can combine with an older state that needs them |
+| No wait, and a copy that lacks data fails with `missing` | Rejected: the backup is useless, and its owner finds out at the restore |
+| **The collector waits between copying and removing** | Kept |
 
-## Attempts that failed
-
-Deferring the removal to the next command was rejected without code. It needs a stored list of files to delete, which a restore in
-place can combine with an older state that needs them.
+The collector first makes all its copies durable. A copy of the clone that starts later finds them. One that started earlier needs the old
+segments, so the collector waits 3 s, plus the time that the store takes at 20 MiB/s. A copy is promised only while no command writes,
+so the next write ends the wait, and a clone that is in use keeps no garbage longer than before. An explicit `gc` ends it too.
 
 ## Cost
 
-A write that starts a collection of the clone's own store exits later by the time of that collection, which copies at most 100
-MiB/s. A rekey of 5 million events
-takes 15 s instead of 3 s, at equal CPU time. A shared store is still collected in the background, so a copy of that store needs `gc` first. So does a copy
-after a collection that had to wait for another writer.
+An idle clone holds both copies of the rewritten records during the wait. If the disk lacks twice their size, the collector removes
+segments as it goes, without waiting. A copy that loses the race then lacks chunks, and reading them fails with `missing`. The same holds for
+a slower copy, and for a copy of a shared store without `gc` before it.
 
 ## Tests
 
-`collection_has_removed_the_segments_of_a_clone_when_the_write_that_started_it_exits` in `crates/cli/tests/cli/maintenance.rs`.
+`copy_that_starts_when_a_write_exits_is_whole_although_the_write_started_a_collection` in `crates/cli/tests/cli/maintenance.rs` replaces the test
+that required the segments to be gone when the command exits. The script above is unchanged.

@@ -10,7 +10,7 @@ use anabranch_client::{ClientFactory, GarbageCollector, Options, Repository};
 use anabranch_protocol::{ClientOptions, RemoteClient};
 
 use crate::arguments::CommandLine;
-use crate::commands::BackgroundCollections;
+use crate::commands::spawn_collector;
 use crate::config::load_author;
 use crate::error::Result;
 use crate::output::Output;
@@ -21,7 +21,6 @@ pub struct Context {
     silence_timeout: Option<Duration>,
     /// The handles that the shell's subcommands open later are not kept, and so close their files.
     first_repository: OnceLock<Repository>,
-    collections: Arc<BackgroundCollections>,
     timer: Option<Timer>,
     /// The `ANABRANCH_AUTHOR` of a forwarded command.
     pub author: Option<String>,
@@ -37,7 +36,6 @@ impl Context {
             retry_timeout: command_line.retry_timeout,
             silence_timeout: command_line.silence_timeout,
             first_repository: OnceLock::new(),
-            collections: Arc::default(),
             timer: command_line.timing.then(Timer::start),
             author: None,
             client_factory: None,
@@ -51,8 +49,6 @@ impl Context {
     }
 
     pub fn create_options(&self) -> Result<Options> {
-        let collections = Arc::clone(&self.collections);
-        let spawn_collector = move |directory: &Path| collections.spawn_collector(directory);
         Ok(Options {
             author: if self.author.is_some() { self.author.clone() } else { load_author()? },
             client_factory: self.client_factory.clone(),
@@ -88,7 +84,6 @@ impl Context {
     pub fn finish(&mut self, result: Result<()>) -> u8 {
         let has_written = self.first_repository.get().is_some_and(Repository::has_written);
         let status = self.output.finish(result, has_written);
-        self.collections.wait_for_stable_clone();
         if let Some(timer) = self.timer.take() {
             let line = format!("{}\n", serde_json::json!({ "timing": timer.stop() }));
             std::io::stderr().write_all(line.as_bytes()).ok();

@@ -582,17 +582,13 @@ impl Repository {
 
     /// Collects, at a limited rate, those of the clone's stores that have enough garbage.
     pub fn collect_due_garbage(&self) -> Result<GarbageReport> {
-        self.collect_due_garbage_and_notify(&|| ())
+        maintenance::collect_due_garbage(&self.storage, false)
     }
 
-    /// Like [`Self::collect_due_garbage`]. It may call `on_clone_stable`, also repeatedly, once it no
-    /// longer changes the files in the clone's directory, so that the clone can be copied, or once
-    /// it has to wait for another writer.
-    pub fn collect_due_garbage_and_notify(
-        &self,
-        on_clone_stable: &(dyn Fn() + Sync),
-    ) -> Result<GarbageReport> {
-        maintenance::collect_due_garbage(&self.storage, on_clone_stable)
+    /// Like [`Self::collect_due_garbage`], for a process that outlives the write which started it.
+    /// Before it removes files in the clone's directory, it waits long enough for a copy of the clone.
+    pub fn collect_due_garbage_beside_copies(&self) -> Result<GarbageReport> {
+        maintenance::collect_due_garbage(&self.storage, true)
     }
 }
 

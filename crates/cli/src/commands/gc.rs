@@ -1,12 +1,10 @@
 //! `gc`: collects garbage, on request or in a process that a write has started.
 
-use std::io::{Read, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{ChildStdout, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde_json::json;
 
 use crate::context::Context;
@@ -33,9 +31,9 @@ pub struct Arguments {
     /// Collect only if it is due, at a low priority and a limited rate
     #[arg(long, conflicts_with = "dry_run")]
     auto: bool,
-    /// Print an empty line as soon as the clone's directory no longer changes
+    /// Leave time for a copy of the clone before its files are removed
     #[arg(long, hide = true, requires = "auto")]
-    notify: bool,
+    detached: bool,
     /// Free the shared data of clones that cannot be found and were unused for this long [default: 7d]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     lease_timeout: Option<Duration>,
@@ -49,13 +47,8 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let mut options = context.create_options()?;
     options.lease_timeout = arguments.lease_timeout.unwrap_or(options.lease_timeout);
     let (repository, output) = (context.open_repository_with(options)?, &mut context.output);
-    if arguments.notify {
-        let notify = || drop(std::io::stdout().write_all(b"\n"));
-        let result = repository.collect_due_garbage_and_notify(&notify);
-        notify();
-        return Ok(result.map(drop)?);
-    }
     let report = match arguments.auto {
+        true if arguments.detached => repository.collect_due_garbage_beside_copies()?,
         true => repository.collect_due_garbage()?,
         false => repository.collect_garbage(arguments.dry_run)?,
     };
@@ -69,39 +62,17 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     output.print_line(format_args!("{verb} {freed} of {}", format_size(report.bytes_before)))
 }
 
-/// The collections that one command has started.
-#[derive(Default)]
-pub struct BackgroundCollections {
-    /// For each, the pipe on which it reports that it no longer changes the clone's directory.
-    pipes: Mutex<Vec<ChildStdout>>,
-}
-
-impl BackgroundCollections {
-    /// Starts `gc --auto` for the clone in `directory`. The process has its own process group and none
-    /// of this one's streams, so neither Ctrl-C nor a reader of a pipe sees it. If it cannot start,
-    /// the next write tries again.
-    pub fn spawn_collector(&self, directory: &Path) {
-        let Ok(executable) = std::env::current_exe() else { return };
-        let mut command = Command::new(executable);
-        command.arg("-C").arg(directory).args(["gc", "--auto", "--notify"]);
-        command.current_dir("/").process_group(0);
-        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null());
-        if let Ok(mut child) = command.spawn() {
-            let mut pipes = self.pipes.lock();
-            // A long-lived command must accumulate neither descriptors nor zombie processes.
-            pipes.retain(|pipe| rustix::io::ioctl_fionread(pipe).is_ok_and(|length| length == 0));
-            pipes.extend(child.stdout.take());
-            std::thread::Builder::new().spawn(move || child.wait()).ok();
-        }
-    }
-
-    /// Waits until no collection changes the clone's directory, so that a copy made afterwards is whole.
-    /// The caller must hold no write guard.
-    pub fn wait_for_stable_clone(&self) {
-        let pipes = std::mem::take(&mut *self.pipes.lock());
-        for mut pipe in pipes {
-            // The pipe also ends if the collector is killed.
-            pipe.read_exact(&mut [0]).ok();
-        }
+/// Starts `gc --auto` for the clone in `directory`. The process has its own process group and none of
+/// this one's streams, so neither Ctrl-C nor a reader of a pipe sees it. If it cannot start, the next
+/// write tries again.
+pub fn spawn_collector(directory: &Path) {
+    let Ok(executable) = std::env::current_exe() else { return };
+    let mut command = Command::new(executable);
+    command.arg("-C").arg(directory).args(["gc", "--auto", "--detached"]);
+    command.current_dir("/").process_group(0);
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+    if let Ok(mut child) = command.spawn() {
+        // A long-lived command must not accumulate zombie processes.
+        std::thread::Builder::new().spawn(move || child.wait()).ok();
     }
 }

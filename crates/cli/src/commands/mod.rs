@@ -36,7 +36,7 @@ mod token;
 mod verify;
 mod watch;
 
-pub use self::gc::BackgroundCollections;
+pub use self::gc::spawn_collector;
 use crate::context::Context;
 use crate::error::Result;
 use crate::forwarding::Idempotence;

@@ -26,20 +26,36 @@ fn writes_start_a_collection_that_outlives_them() {
 }
 
 #[test]
-fn collection_has_removed_the_segments_of_a_clone_when_the_write_that_started_it_exits() {
+fn copy_that_starts_when_a_write_exits_is_whole_although_the_write_started_a_collection() {
     let sandbox = Sandbox::new();
     let clone = sandbox.init_clone("db", "CREATE TABLE t (id INTEGER PRIMARY KEY, data BLOB)");
     let directory = sandbox.get_directory().join("db/.anabranch/store");
-    let list_segments = || sandbox.run_shell("ls db/.anabranch/store/segments").stdout;
-    for _ in 0..12 {
+    let open_store = || DiskStore::open(Arc::new(OsFileSystem), &directory).unwrap();
+    let mut collection_count = 0;
+    for index in 0..12 {
         clone.run_json(&["sql", "REPLACE INTO t VALUES (1, randomblob(1000000))"]);
-        let segments = list_segments();
-        wait_until("no collection is due or running", || {
-            let store = DiskStore::open(Arc::new(OsFileSystem), &directory).unwrap();
-            !store.should_collect_garbage().unwrap() && !store.is_collecting_garbage().unwrap()
-        });
-        assert_eq!(list_segments(), segments);
+        // The copy lists the files at once, and reads them after the collector has done its work.
+        sandbox.run_shell("cd db && find . > ../files");
+        let store = open_store();
+        if store.should_collect_garbage().unwrap() || store.is_collecting_garbage().unwrap() {
+            collection_count += 1;
+            wait_until("the collection has started", || {
+                !open_store().should_collect_garbage().unwrap()
+            });
+            std::thread::sleep(std::time::Duration::from_millis(300));
+        }
+        sandbox.run_shell(&format!(
+            "mkdir copy{index} && tar -C db -cf - --no-recursion --ignore-failed-read -T files \
+             | tar -C copy{index} -xf -"
+        ));
+        let report = sandbox.get_clone(&format!("copy{index}")).run_json(&["verify"]);
+        assert_eq!(report["row_count"], 1);
     }
+    assert!(collection_count > 0, "each write has waited for its collection");
+    wait_until("the collections have freed the space", || {
+        let store = open_store();
+        !store.is_collecting_garbage().unwrap() && store.get_usage().unwrap().total_bytes < 10 << 20
+    });
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Removes the chunks that no clone needs. Writers start it when it is due; it blocks no read or write.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
 use anabranch_mirror::{RunCache, remove_mirrors, remove_superseded_mirrors};
-use anabranch_store::{ChunkStore, GcOptions, Pin, StoreError};
+use anabranch_store::{ChunkStore, GcOptions, Pin};
 
 use crate::storage::{
     CloneStorage, MissingChunkPolicy, PIN_ID, Stores, find_oldest_version, require_own_files,
@@ -16,8 +16,12 @@ use crate::{Error, Result};
 const AUTOMATIC_BYTES_PER_SECOND: u64 = 100 << 20;
 /// How long an automatic collection waits for commands and fetch daemons to close removed segments.
 const AUTOMATIC_READER_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a collection that a command waits for itself waits for the write guards of other commands.
-const AWAITED_WRITER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A copy of a clone is whole if it reads at least this many bytes a second, after a start of this length.
+const COPY_BYTES_PER_SECOND: u64 = 20 << 20;
+const COPY_START_TIME: Duration = Duration::from_secs(3);
+const COPY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// An explicit collection holds this lock of the clone's own store, so that an automatic one ends soon.
+const WAITING_COLLECTOR_LOCK: &str = "waiting-collector";
 
 /// What a garbage collection did, or would do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,28 +41,47 @@ pub(crate) fn collect_garbage(storage: &CloneStorage, is_dry_run: bool) -> Resul
         collector_timeout: storage.get_options().lock_timeout,
         ..GcOptions::default()
     };
-    collect_stores(storage, options, false, &|| ())
+    let _lock = storage.get_stores().get_own_store().try_polled_lock(WAITING_COLLECTOR_LOCK);
+    collect_stores(storage, options, false)
 }
 
 /// Implements [`crate::Repository::collect_due_garbage`].
 pub(crate) fn collect_due_garbage(
     storage: &CloneStorage,
-    on_clone_stable: &(dyn Fn() + Sync),
+    waits_for_copies: bool,
 ) -> Result<GarbageReport> {
+    let wait = |live_bytes| wait_for_copies(storage, live_bytes);
     let max_bytes_per_second = Some(AUTOMATIC_BYTES_PER_SECOND);
     let options = GcOptions {
         max_bytes_per_second,
         reader_timeout: AUTOMATIC_READER_TIMEOUT,
+        delay_removal: waits_for_copies.then_some(&wait),
         ..GcOptions::default()
     };
-    collect_stores(storage, options, true, on_clone_stable)
+    collect_stores(storage, options, true)
+}
+
+/// Waits until no copy of the clone that has missed the collector's new segments can still be running.
+/// Such a copy needs the old ones. A copy is valid only while no command writes, so a write ends the wait.
+fn wait_for_copies(storage: &CloneStorage, live_bytes: u64) {
+    let timeout = COPY_START_TIME + Duration::from_secs(live_bytes / COPY_BYTES_PER_SECOND);
+    let (start_time, stores) = (Instant::now(), storage.get_stores());
+    let read_generation = || storage.read_state().ok().map(|state| state.ancestry.generation);
+    let (store, generation) = (stores.get_own_store(), read_generation());
+    while start_time.elapsed() < timeout
+        && generation.is_some()
+        && read_generation() == generation
+        && !store.is_stale().unwrap_or(true)
+        && !store.is_polled_lock_held(WAITING_COLLECTOR_LOCK).unwrap_or(true)
+    {
+        std::thread::sleep(COPY_POLL_INTERVAL);
+    }
 }
 
 fn collect_stores(
     storage: &CloneStorage,
     options: GcOptions,
     is_automatic: bool,
-    on_clone_stable: &(dyn Fn() + Sync),
 ) -> Result<GarbageReport> {
     // An earlier release may have created this clone on a store that cannot be shared.
     let directory = storage.get_stores().shared.directory().to_owned();
@@ -76,9 +99,6 @@ fn collect_stores(
     let mut report = GarbageReport::default();
     // The store inside the clone is the first.
     for (index, store) in stores.list_stores().enumerate() {
-        if index > 0 {
-            on_clone_stable();
-        }
         if is_automatic && !store.reopen()?.should_collect_garbage()? {
             continue;
         }
@@ -88,21 +108,10 @@ fn collect_stores(
             extra_roots: Some(&read_roots),
             lower_layer,
             lease_timeout,
-            // Only files without a name change after that.
-            release_views: Some(on_clone_stable),
+            delay_removal: options.delay_removal.filter(|_| index == 0),
             ..options
         };
-        // A command may wait for `on_clone_stable`, and must not thereby wait for another process.
-        let is_awaited = is_automatic && index == 0;
-        let writer_timeout =
-            if is_awaited { AWAITED_WRITER_TIMEOUT } else { options.writer_timeout };
-        let collected = match store.collect_garbage(&GcOptions { writer_timeout, ..options }) {
-            Err(StoreError::Busy(_)) if is_awaited && !store.is_collecting_garbage()? => {
-                on_clone_stable();
-                store.collect_garbage(&options)?
-            }
-            result => result?,
-        };
+        let collected = store.collect_garbage(&options)?;
         report.bytes_before += collected.bytes_before;
         report.bytes_after += collected.bytes_after;
     }

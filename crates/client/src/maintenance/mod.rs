@@ -39,7 +39,7 @@ impl Maintenance for RemoteMaintenance {
     }
 
     fn collect_due_garbage(&self, storage: &CloneStorage) -> Result<()> {
-        collect_due_garbage(storage, &|| ()).map(drop)
+        collect_due_garbage(storage, false).map(drop)
     }
 
     fn create_connector(&self, read_state: StateReader) -> Connector {

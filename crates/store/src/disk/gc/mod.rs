@@ -61,6 +61,10 @@ pub struct GcOptions<'a> {
     pub writer_timeout: Duration,
     /// How long to wait for another collection to end.
     pub collector_timeout: Duration,
+    /// Is called with the live bytes once the copies of all live records are durable, and before their
+    /// segments are removed. While it waits, a program that copies the directory finds every chunk. It
+    /// is not called if the disk lacks the space for all copies.
+    pub delay_removal: Option<&'a (dyn Fn(u64) + Sync)>,
     /// Is called after segments have been removed, so that the caller can drop its views of them.
     pub release_views: Option<&'a (dyn Fn() + Sync)>,
     /// How long to wait for other views to close the removed segments, so that none of them has to
@@ -83,6 +87,7 @@ impl Default for GcOptions<'_> {
             lease_timeout: DEFAULT_LEASE_TIMEOUT,
             writer_timeout: Duration::from_secs(120),
             collector_timeout: Duration::ZERO,
+            delay_removal: None,
             release_views: None,
             reader_timeout: Duration::ZERO,
             max_bytes_per_second: None,

@@ -18,6 +18,9 @@ use crate::SqlError;
 
 type Result<T> = std::result::Result<T, SqlError>;
 
+/// Starts the name of an inserted row in a link. No encoded key starts with it.
+const INSERTED_ROW_TAG: u8 = u8::MAX;
+
 /// Where a row was at the start of an [`OperationLog`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RowSource {
@@ -29,7 +32,8 @@ pub enum RowSource {
     Unknown,
 }
 
-/// Some cells of a row, which is named by its key at the start of an [`OperationLog`].
+/// Some cells of a row, which is named by its key at the start of an [`OperationLog`]. An inserted row is
+/// named by a key that the start lacks, and that no other deleted row has in the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkedCells {
     /// The row.
@@ -86,7 +90,7 @@ impl OperationLog {
         })
     }
 
-    /// Returns each cause with its action. A link has no effect if the start lacks one of its rows.
+    /// Returns each cause with its action. A cascade can pass through rows that the start lacks.
     pub fn list_links(
         &self,
         nodes: &NodeStore,
@@ -122,10 +126,14 @@ impl OperationLog {
                 }
             }
         }
-        recorder.record_log(later, |row| {
+        let find_source = |row: &RowId| {
             let is_present = !self.released_tables.contains(&row.table)
                 || middle.get_rows_tree(row.table).contains_key(nodes, &row.key)?;
             if is_present { self.find_source(nodes, row) } else { Ok(RowSource::Inserted) }
+        };
+        recorder.record_log(later, find_source, |table, key| {
+            Ok(self.unknown_tables.contains(&table)
+                || start.get_rows_tree(table).contains_key(nodes, key)?)
         })?;
         let has_stored_chunks = recorder.has_stored_chunks();
         *self = recorder.finish()?;
@@ -136,7 +144,7 @@ impl OperationLog {
     /// [`Self::get_released_tables`], and its start has every source.
     pub fn append_complete_log(&mut self, nodes: &NodeStore, later: &Self) -> Result<()> {
         let mut recorder = OperationRecorder::new(nodes, self);
-        recorder.record_log(later, |row| self.find_source(nodes, row))?;
+        recorder.record_log(later, |row| self.find_source(nodes, row), |_, _| Ok(true))?;
         *self = recorder.finish()?;
         Ok(())
     }
@@ -213,11 +221,13 @@ impl<'a> OperationRecorder<'a> {
         Ok(self.links.insert(encode(&[cause, action]).into(), Bytes::new())?)
     }
 
-    /// Adds the entries of `later`. `find_source` traces a row from its start to the start of this log.
+    /// Adds the entries of `later`. `find_source` traces a row from its start to the start of this log,
+    /// and `is_start_key` tells whether that may have a key.
     fn record_log(
         &mut self,
         later: &OperationLog,
         find_source: impl Fn(&RowId) -> Result<RowSource>,
+        is_start_key: impl Fn(TableId, &Key) -> Result<bool>,
     ) -> Result<()> {
         for entry in later.list_sources(self.nodes) {
             let (row, mut source) = entry?;
@@ -226,15 +236,19 @@ impl<'a> OperationRecorder<'a> {
             }
             self.record_source(&row, &source)?;
         }
-        let trace_cells = |cells: LinkedCells| -> Result<_> {
-            let source = find_source(&cells.row)?;
-            Ok(cells.trace(source))
+        // Successive inserted rows can have one key. Each log that adds a link has another link count.
+        let link_count = self.log.links.len().to_be_bytes();
+        let trace_cells = |mut cells: LinkedCells| -> Result<_> {
+            cells.row.key = match find_source(&cells.row)? {
+                RowSource::Key(key) if is_start_key(cells.row.table, &key)? => key,
+                RowSource::Unknown => cells.row.key,
+                _ => Key([&[INSERTED_ROW_TAG], &link_count[..], &cells.row.key.0].concat().into()),
+            };
+            Ok(cells)
         };
         for link in later.list_links(self.nodes) {
             let [cause, action] = link?;
-            if let Some((cause, action)) = trace_cells(cause)?.zip(trace_cells(action)?) {
-                self.record_link(&cause, &action)?;
-            }
+            self.record_link(&trace_cells(cause)?, &trace_cells(action)?)?;
         }
         self.log.released_tables.extend(&later.released_tables);
         self.log.unknown_tables.extend(&later.unknown_tables);

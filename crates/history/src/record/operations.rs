@@ -49,9 +49,11 @@ pub(super) fn compute_metadata(
     for link in log.list_links(nodes) {
         let [cause, action] = link?;
         if !builder.is_reassigned(&cause, &action)?
-            && let Some(parts) = builder.list_parts(&cause)?.zip(builder.list_parts(&action)?)
+            && let Some(causes) = builder.list_parts(&cause, cause.columns.is_empty())?
+            && let Some(actions) =
+                builder.list_parts(&action, builder.is_continued_cascade(&cause, &action))?
         {
-            builder.link_parts([parts.0, parts.1].concat())?;
+            builder.link_parts([causes, actions].concat())?;
         }
     }
     builder.finish()
@@ -239,10 +241,24 @@ impl<'a> MetadataBuilder<'a> {
         Ok(source != cause.row.key && self.get_entry(&action.row)?.kind == WriteKind::Edit)
     }
 
-    /// Returns the parts that stand for `cells`, or `None` if the start lacks their row.
+    /// Returns whether `cause` has deleted the row of `action`, and that delete can have caused further actions.
+    fn is_continued_cascade(&self, cause: &LinkedCells, action: &LinkedCells) -> bool {
+        let Some(child) = self.find_synced_table(action.row.table) else { return false };
+        let is_deleting = |key: &ForeignKey| {
+            (key.parent_table, &key.columns) == (cause.row.table, &action.columns)
+                && key.on_delete == ForeignKeyAction::Cascade
+        };
+        cause.columns.is_empty()
+            && child.foreign_keys.iter().any(is_deleting)
+            && self.end.schema.list_references_to(child.id).next().is_some()
+    }
+
+    /// Returns the parts that stand for `cells`. A row that the start lacks has one only if it `is_deleted`,
+    /// which connects the cause of that delete with its actions.
     fn list_parts(
         &self,
         LinkedCells { row, columns, .. }: &LinkedCells,
+        is_deleted: bool,
     ) -> Result<Option<Vec<Part>>> {
         let Some(table) = self.find_synced_table(row.table) else { return Ok(None) };
         let entry = self.get_entry(row)?;
@@ -250,8 +266,9 @@ impl<'a> MetadataBuilder<'a> {
         let [before, after] = rows.each_ref().map(Option::as_ref);
         // Only a row whose source is unknown is named by its new key.
         let is_unknown = entry.kind == WriteKind::KeyUpdate && entry.original_key.is_none();
+        let whole_row = Part { is_written: false, ..Part::from_key(row) };
         if before.is_none() && !is_unknown {
-            return Ok(None);
+            return Ok(is_deleted.then(|| vec![whole_row]));
         }
         if after.is_none() || entry.kind != WriteKind::Edit {
             return Ok(Some(vec![Part::from_key(row)]));
@@ -266,7 +283,6 @@ impl<'a> MetadataBuilder<'a> {
             return Ok(Some(columns.iter().map(create_part).collect()));
         }
         let cells = table.columns.iter().map(|column| create_part(&column.id));
-        let whole_row = Part { is_written: false, ..Part::from_key(row) };
         Ok(Some(cells.filter(|part| part.is_written).chain([whole_row]).collect()))
     }
 

@@ -143,6 +143,29 @@ fn a_moved_child_belongs_to_the_delete_of_its_new_parent() {
 }
 
 #[test]
+fn a_cascade_continues_through_a_parent_that_its_commit_has_inserted() {
+    let cascade = |parent| {
+        format!(
+            "INSERT INTO c VALUES (8, 0, {parent}, NULL); UPDATE g SET id = 8; DELETE FROM p WHERE id = {parent};"
+        )
+    };
+    assert_recorded(&cascade(3), "p3 delete, c2 code, g1 delete", "p3 c2.code g1");
+    // The row that had the key before belongs to another delete.
+    let earlier = "INSERT INTO c VALUES (8, 0, 2, NULL); DELETE FROM p WHERE id = 2;";
+    assert_recorded(
+        &format!("{earlier} {}", cascade(3)),
+        "p2 delete, p3 delete, c2 delete, c3 delete, g1 delete",
+        "p2 c2 c3, p3 g1",
+    );
+    // `SET NULL` does not delete the inserted parent.
+    assert_recorded(
+        "INSERT INTO c VALUES (8, 0, 1, 3); UPDATE g SET id = 8; DELETE FROM p WHERE id = 3; DELETE FROM c WHERE id = 8",
+        "p3 delete, c2 code, g1 delete",
+        "p3 c2.code",
+    );
+}
+
+#[test]
 fn the_keys_of_a_key_change_are_one_operation() {
     assert_recorded(
         "UPDATE c SET id = 7 WHERE id = 1; UPDATE c SET id = 8 WHERE id = 7; UPDATE c SET id = 9 WHERE id = 3",

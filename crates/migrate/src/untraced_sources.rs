@@ -42,6 +42,15 @@ impl DataFlow<'_> {
     /// Describes the copies in the output `table` that have no lineage, or whose keys have a position. A
     /// group that copies nothing but its key is identified by that key, and is no copy.
     pub fn find_untraced_sources(self, table: TableId) -> Option<UntracedSources> {
+        self.find_copy_sources(table, false)
+    }
+
+    /// Like [`Self::find_untraced_sources`]. With `includes_traced`, it also describes the copies with lineage.
+    pub fn find_copy_sources(
+        self,
+        table: TableId,
+        includes_traced: bool,
+    ) -> Option<UntracedSources> {
         let mut sources = UntracedSources { candidates: Some([].into()), ..Default::default() };
         let elements = self.find_positional_key(table).map(|key| key.elements);
         let (output, steps) =
@@ -53,6 +62,11 @@ impl DataFlow<'_> {
             let is_output = step.table.id == table;
             if step.is_insert() && self.list_dependents(step.table.id).contains(&table) {
                 for producer in step.list_producers() {
+                    if includes_traced && let Some(source) = producer.origin.get_table() {
+                        sources.add_columns(list_selecting_inputs(step, producer, |_| false));
+                        sources.add_inputs(step, producer, &[source].into());
+                        sources.candidates = None;
+                    }
                     sources.add_producer(
                         step,
                         producer,

@@ -18,6 +18,7 @@ mod head;
 mod inheritance;
 mod key_writes;
 mod moves;
+mod omitted_selections;
 mod placement;
 mod pool;
 mod rebase;

@@ -10,12 +10,12 @@ use anabranch_table::{
 use anabranch_tree::Direction;
 
 use super::cell::{CellHeads, ColumnReference, DecodedWrite};
-use super::guard::PossibleSources;
 use super::inheritance::list_observed_sources;
 use super::row::RowMerger;
 use super::write_check::{TableWrite, WriteCheck};
 use crate::base_view::BaseView;
 use crate::history::get_table;
+use crate::stamp::Stamp;
 use crate::{Conflict, ConflictKind, Origin, Parent, Result};
 
 impl WriteCheck<'_> {
@@ -29,7 +29,7 @@ impl WriteCheck<'_> {
         }
         if self.rows.reader.has_grafts(branch.get_first_position(SchemaVersion(2)))? {
             self.check_references(&mut conflicts)?;
-            self.check_untraced_copies(&mut conflicts)?;
+            self.check_selected_copies(&mut conflicts)?;
         }
         let has_unseen_writes = self.find_unseen_position().is_some();
         for table in self.head.schema.tables.values() {
@@ -92,55 +92,6 @@ impl WriteCheck<'_> {
         Ok(())
     }
 
-    /// Adds the conflicts of the incoming writes and references to copies without lineage, if an incoming
-    /// undeliverable commit may have selected other sources for their authors.
-    fn check_untraced_copies(&self, conflicts: &mut Vec<Conflict>) -> Result<()> {
-        let sources = PossibleSources::new(self, 0)?;
-        let grafts = self.entry.list_stamped_commits().filter_map(|(stamp, commit)| {
-            Some((stamp, commit.omitted_writes.iter().find(|it| sources.is_selecting(it))?.version))
-        });
-        let (grafts, schema) = (Vec::from_iter(grafts), &self.head.schema);
-        if grafts.is_empty() {
-            return Ok(());
-        }
-        for parent in sources.list_tables()?.into_iter().filter_map(|it| schema.get_table(it)) {
-            let references =
-                schema.list_references_to(parent.id).map(|(child, key)| (child, Some(key)));
-            for (table, reference) in references.chain([(parent, None)]) {
-                self.visit_written_keys(table.id, false, |key| {
-                    let copy = match reference {
-                        Some(reference) => self.find_base_parent(table, &key, reference)?,
-                        None => Some(RowId { table: table.id, key: key.clone() }),
-                    };
-                    let Some(copy) = copy.filter(|_| conflicts.len() < self.max_conflict_count)
-                    else {
-                        return Ok(());
-                    };
-                    let is_copy = self
-                        .rows
-                        .history
-                        .get_base_row(self.rows.branch, self.rows.version, &copy)?
-                        .is_some();
-                    let writes =
-                        self.list_heads(table, &key, reference, self.entry.first_position)?;
-                    for (write, (graft, version)) in itertools::iproduct!(&writes, &grafts) {
-                        if is_copy
-                            && (reference.is_some() || write.has_base_row())
-                            && write.stamp.descends_from(graft)
-                            && !self.is_acknowledged(graft, (table, write))?
-                            && !self.has_pulled_barrier(write, *version)?
-                        {
-                            conflicts.push(self.create_conflict(table, write, reference, None)?);
-                            break;
-                        }
-                    }
-                    Ok(())
-                })?;
-            }
-        }
-        Ok(())
-    }
-
     /// Returns whether, for the author of `write`, an undeliverable commit had decided the key or `columns` of `row`.
     fn has_omitted_source(
         &self,
@@ -150,7 +101,7 @@ impl WriteCheck<'_> {
         row: &RowId,
         columns: &[ColumnId],
     ) -> Result<bool> {
-        let RowMerger { history, branch, reader, .. } = *self.rows;
+        let RowMerger { history, branch, .. } = *self.rows;
         if version.0 <= 1 {
             return Ok(false);
         }
@@ -165,22 +116,43 @@ impl WriteCheck<'_> {
         for source in sources {
             let columns =
                 self.rows.list_input_columns(version, [row.table, source.table], columns)?;
-            for (graft, writes) in
-                reader.list_omitted_writes(previous, source, branch.get_first_position(version))?
-            {
-                if write.stamp.descends_from(&graft)
-                    && writes.iter().any(|it| it.may_write(&columns))
-                    && !self.is_acknowledged(&graft, (table, write))?
-                    && !self.has_pulled_barrier(write, previous)?
-                {
-                    return Ok(true);
-                }
-            }
-            if self.has_omitted_source((table, write), origins, previous, source, &columns)? {
+            if self.has_omitted_input((table, write), origins, previous, source, &columns)? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Like [`Self::has_omitted_source`], including the undeliverable writes to `row` itself.
+    pub(super) fn has_omitted_input(
+        &self,
+        write: TableWrite,
+        origins: &[&Origin],
+        version: SchemaVersion,
+        row: &RowId,
+        columns: &[ColumnId],
+    ) -> Result<bool> {
+        let position = self.rows.branch.get_first_position(SchemaVersion(version.0 + 1));
+        for (graft, writes) in self.rows.reader.list_omitted_writes(version, row, position)? {
+            if writes.iter().any(|it| it.may_write(columns))
+                && self.is_built_on(write, &graft, version)?
+            {
+                return Ok(true);
+            }
+        }
+        self.has_omitted_source(write, origins, version, row, columns)
+    }
+
+    /// Returns whether the author of the incoming `write` had the writes to `version` that `graft` omits.
+    pub(super) fn is_built_on(
+        &self,
+        write: TableWrite,
+        graft: &Stamp,
+        version: SchemaVersion,
+    ) -> Result<bool> {
+        Ok(write.1.stamp.descends_from(graft)
+            && !self.is_acknowledged(graft, write)?
+            && !self.has_pulled_barrier(write.1, version)?)
     }
 
     /// Returns whether the author of the incoming `write` had pulled the entry that made the commits of

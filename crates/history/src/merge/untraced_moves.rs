@@ -188,33 +188,15 @@ impl Trace<'_> {
         source: &RowId,
     ) -> Result<bool> {
         let (reader, prefix) = (self.rows.reader, self.head.stamp.ancestors.get_prefix());
-        if !self.lacks_run(version) {
+        if !self.lacks_run(version) || self.find_key_inputs(version, row, source)?.is_some() {
             return Ok(false);
         }
         let upgrade_position = self.rows.branch.get_first_position(version);
-        if self.find_key_inputs(version, row, source)?.is_some() {
-            return Ok(self.is_base_changed
-                && reader.has_grafts(upgrade_position)?
-                && self.may_have_other_selection(version)?);
-        }
         Ok((self.is_base_changed
             && (prefix < upgrade_position
                 || reader.has_unlisted_relocations(version, prefix)?
                 || reader.has_grafts(upgrade_position)?))
             || self.rows.may_have_moved_parent(self.head, version, source)?)
-    }
-
-    /// Returns whether an incoming graft that the author had may have made the migration to `version` select other rows.
-    fn may_have_other_selection(&self, version: SchemaVersion) -> Result<bool> {
-        let plan = self.rows.history.get_plan(self.rows.branch, version)?;
-        let (selecting, stamp) = (plan.get_data_flow().list_selecting_columns(), &self.head.stamp);
-        let grafts = self.rows.entry.list_stamped_commits().filter(|it| stamp.descends_from(&it.0));
-        let mut writes = grafts.flat_map(|(_, graft)| &graft.omitted_writes);
-        Ok(writes.any(|write| {
-            selecting
-                .iter()
-                .any(|&(table, column)| table == write.table && write.summary.may_write(&[column]))
-        }))
     }
 
     fn list_differences(

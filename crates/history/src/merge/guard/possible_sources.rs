@@ -16,7 +16,6 @@ use itertools::Itertools;
 use super::source_changes::{PartialRow, SourceChange, SourcesByVersion};
 use crate::history::get_table;
 use crate::merge::write_check::{TableWrite, WriteCheck};
-use crate::omitted_write::OmittedWrite;
 use crate::stamp::Stamp;
 use crate::timeline::SkippedCopies;
 use crate::{Result, WriteTarget};
@@ -86,13 +85,6 @@ impl<'a> PossibleSources<'a> {
             tables.extend(self.sources.keys().filter(|it| it.0 == version).map(|it| it.1));
         }
         Ok(tables)
-    }
-
-    /// Returns whether the undeliverable `write` may have selected the source of some copy.
-    pub fn is_selecting(&self, write: &OmittedWrite) -> bool {
-        let mut columns =
-            self.sources.values().filter_map(|it| it.get(&write.version)?.tables.get(&write.table));
-        columns.any(|columns| write.summary.may_write(&Vec::from_iter(columns.iter().copied())))
     }
 
     /// If the author of `write` may have had a copy of another row where the merged `row` of `version` comes from,

@@ -1,6 +1,7 @@
 //! Upgrades a clone with the remote's stored result of a migration that it cannot reproduce.
 
 use anabranch_base::ErrorCode;
+use anabranch_history::Branch;
 use anabranch_migrate::{MigrationFile, Plan, compute_chain_hash};
 use anabranch_mirror::MissingHistory;
 use anabranch_protocol::Migrations;
@@ -9,10 +10,12 @@ use anabranch_table::SchemaVersion;
 use super::local_tables::adopt_local_tables;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
+use crate::merging::keep_undeliverable_commits;
+use crate::pending::list_pending_commits;
 use crate::remote::require_common_chain;
 use crate::storage::{CloneStorage, Update, Workspace};
 use crate::uncommitted::stash_edits;
-use crate::{Error, Result};
+use crate::{Error, Result, VersionError};
 
 /// Returns the remote's migrations, if it answers and has published or staged the local `file`.
 pub(super) fn find_publication(
@@ -41,7 +44,8 @@ pub(super) fn find_publication(
 /// returns that version. The caller is the clone's one migrator and holds write guards.
 ///
 /// Unpushed work stays in the log, but shows only in the tables that the migration leaves alone. The
-/// next sync delivers that part and moves the rest to a branch.
+/// next sync delivers that part and moves the rest to a branch. The work of a retired version shows in no
+/// table, so a branch of that version keeps it, and the result is the error that names that branch.
 pub(super) fn adopt_version(
     storage: &CloneStorage,
     connections: &ConnectionCache,
@@ -80,6 +84,7 @@ pub(super) fn adopt_version(
     let input = update.get_snapshot()?;
     adopt_local_tables(&mut update, input, &published.branch)?;
     stash_edits(&factory, &mut update)?;
+    let undeliverable = keep_retired_work(&mut update, &published.branch)?;
     if let Some(stashed) = &mut update.edit_working_set().stashed {
         stashed.branch = history.adopt_version(&stashed.branch, &published.branch, time)?;
     }
@@ -89,7 +94,23 @@ pub(super) fn adopt_version(
     (update.state.stopped_merge, update.state.migration) = (None, None);
     // Once the upgrade entry is pulled, no command needs to repeat the migration.
     pull_unless_refused(&mut update, connections)?;
-    update.save().map(|()| version)
+    update.save()?;
+    undeliverable.map_or(Ok(version), Err)
+}
+
+/// If `published` has retired the clone's version, copies the branch while its rows still have the
+/// undeliverable writes. Returns the error that reports them.
+fn keep_retired_work(update: &mut Update, published: &Branch) -> Result<Option<Error>> {
+    if update.get_version() >= published.get_first_live_version() {
+        return Ok(None);
+    }
+    let (nodes, state) = (update.stores.get_nodes(), &update.state.branch);
+    let pending = list_pending_commits(nodes, update.get_head(), state, state.published.index)?;
+    let pending = Vec::from_iter(pending.into_iter().map(|it| it.commit));
+    match keep_undeliverable_commits(update, published, &pending) {
+        Err(error @ Error::SchemaVersion(VersionError::Undeliverable { .. })) => Ok(Some(error)),
+        result => result.map(|()| None),
+    }
 }
 
 /// Pulls the entries of the clone's version. If its own work prevents that, a later sync reports why.

@@ -1,6 +1,6 @@
 //! Each commit that a forced retirement takes off a branch is named, and its rows can be shown.
 
-use anabranch_client::{CommitId, Error, SchemaVersion, VersionError};
+use anabranch_client::{CloneRequest, CommitId, Error, SchemaVersion, VersionError};
 use anabranch_protocol::DEFAULT_BRANCH;
 
 use super::{EDIT_REKEYED_TABLE, SELECT_NOTES, publish_version, start_remote, try_retire};
@@ -59,4 +59,29 @@ fn show_lists_the_undeliverable_rows_that_were_uncommitted_during_the_migration(
         assert!(rows.len() == 1 && rows[0].contains("edited"), "{rows:?}");
         clone.sync();
     }
+}
+
+#[test]
+fn the_branch_of_a_lazy_clone_has_the_rows_of_its_undeliverable_commits() {
+    let (remote, admin) = start_remote();
+    let request = CloneRequest { is_lazy: true, ..CloneRequest::default() };
+    let clone = remote.create_clone_with("clone", request);
+    let id = insert_note(&clone, "committed");
+    clone.run_sql("INSERT INTO notes (id) VALUES ('uncommitted')");
+    publish_version(&admin, 2);
+    assert!(try_retire(&remote, true));
+    let migrate = || clone.migrate(anabranch_client::MigrationSource::Remote, None);
+    assert_eq!(list_reported_commits(migrate()), [id]);
+    assert_eq!(migrate().unwrap().schema_version, SchemaVersion(2));
+    insert_note(&clone, "later");
+    clone.sync();
+    assert_eq!(remote.create_clone("reader").query(SELECT_NOTES), "later");
+    assert_eq!(clone.query_at("retired-version-1", SELECT_NOTES), "committed, uncommitted");
+    let mut rows = Vec::new();
+    let visit = &mut |row| {
+        rows.push(format!("{row:?}"));
+        Ok(())
+    };
+    clone.show(&id.to_string(), visit).unwrap();
+    assert!(rows.len() == 1 && rows[0].contains("committed"), "{rows:?}");
 }

@@ -34,13 +34,21 @@ struct Search<'a> {
     min_count: usize,
     /// Discarding this many does.
     sufficient_count: Option<usize>,
+    /// Whether a trial counts only if it reaches the step of the merge that has the conflict.
+    needs_complete_trial: bool,
 }
 
 impl<'a> Search<'a> {
     fn new(conflict: &'a Conflict, candidates: &'a [Discard]) -> Self {
         // A trial without discards tells whether this merge has the conflict, or only the remote's.
         let min_count = usize::from(candidates.len() <= 1 || !conflict.causes.is_empty());
-        Self { conflict, candidates, min_count, sufficient_count: None }
+        Self {
+            conflict,
+            candidates,
+            min_count,
+            sufficient_count: None,
+            needs_complete_trial: false,
+        }
     }
 
     /// Returns the number of candidates to discard in the next trial, unless the search has ended.
@@ -120,7 +128,12 @@ impl Choice<'_> {
             }
         }
         let candidates = self.list_candidates(&targets.into_iter().unique().collect_vec())?;
-        let mut searches = [Search::new(conflict, &candidates)];
+        // The cause may be a retired write, so that no candidate ends the conflict. A candidate that only
+        // stops the trial earlier is then unrelated. The remote's side has no conflict of its own.
+        let is_remote_winning =
+            (self.winner, self.sides.merge.incoming_side) == (Side::Theirs, Side::Ours);
+        let needs_complete_trial = !is_remote_winning && !self.sides.is_amendable(SchemaVersion(1));
+        let mut searches = [Search { needs_complete_trial, ..Search::new(conflict, &candidates) }];
         self.run_searches(&mut searches)?;
         decision.discards = searches[0].list_causes();
         Ok(())
@@ -209,6 +222,7 @@ impl Choice<'_> {
             trial.discard_writes(self.sides, self.get_loser(), &discards.cloned().collect_vec())?;
             let conflicts = self.run_trial(trial, open[0].1.conflict)?;
             let by_row = conflicts.iter().into_group_map_by(|it| it.rows.first());
+            let last_step = conflicts.iter().map(get_merge_step).max();
             for (count, search) in open {
                 let Conflict { version, kind, rows, columns, .. } = search.conflict;
                 let rows = rows.iter().map(Some).chain(rows.is_empty().then_some(None));
@@ -216,7 +230,10 @@ impl Choice<'_> {
                     (other.version, other.kind) == (*version, *kind)
                         && (*kind != ConflictKind::Check || other.columns == *columns)
                 };
-                match rows.filter_map(|row| by_row.get(&row)).flatten().any(is_same) {
+                let is_stopped = last_step.is_some_and(|it| it < get_merge_step(search.conflict));
+                match (is_stopped && search.needs_complete_trial)
+                    || rows.filter_map(|row| by_row.get(&row)).flatten().any(is_same)
+                {
                     true => search.min_count = count + 1,
                     false => search.sufficient_count = Some(count),
                 }

@@ -42,7 +42,6 @@ const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (2126, "choice_discards_identical_insert_of_disputed_key", "wrong event count"),
     (2350, "model_confuses_restored_row_with_deleted_reinsert", "update of a deleted row"),
     (2400, "model_ignores_statement_on_counter", "visible loser of a conflict"),
-    (3676, "search_blames_unrelated_insert_for_retired_write", "wrong event count"),
 ];
 
 fn run_plan(plan: &Plan) -> Result<Outcome, String> {
@@ -102,7 +101,7 @@ fn commands_that_need_a_hint_or_met_a_fixed_bug_pass() {
     run_seeds(
         vec![
             113, 141, 160, 177, 299, 303, 355, 447, 823, 908, 952, 1101, 1184, 1324, 1372, 1392,
-            1435, 1726, 1834, 1855, 1865, 1932, 2051, 2123, 2571, 3179,
+            1435, 1726, 1834, 1855, 1865, 1932, 2051, 2123, 2571, 3179, 3676,
         ],
         |seed| run_plans(&create_plans(seed)),
     );

@@ -85,7 +85,11 @@ impl TableWrites {
     pub fn has_former_keys(&self) -> bool {
         match self {
             Self::Rows(writes) => writes.iter().any(|write| write.kind == WriteKind::FormerKey),
-            Self::Bulk(write) => write.has_only_key_updates() || write.has_listed_keys(),
+            Self::Bulk(write) => {
+                write.has_only_key_updates()
+                    || write.has_listed_keys()
+                    || write.may_have_legacy_key_updates()
+            }
         }
     }
 

@@ -97,7 +97,7 @@ impl BulkWrite {
         let mut write = decode_pseudocolumns(table, key, delta, &columns);
         write.original_key = entry.filter(|bytes| !bytes.is_empty()).map(Key);
         if self.is_legacy {
-            write.kind = WriteKind::LegacyEdit;
+            write.kind = self.get_legacy_kind(nodes, table, &write)?;
         }
         Ok(Some(write))
     }

@@ -3,11 +3,28 @@
 //! If a row took the key of another one, that change is an update whose new values another write of the commit
 //! has removed. Such a commit may instead have exchanged cells, which nothing tells apart.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
 
-use anabranch_table::{encode_cell, split_encoded_cells};
+use anabranch_base::{HASH_LENGTH, compute_hash, encode};
+use anabranch_table::{ColumnId, RowChange, TableSchema, encode_cell, split_encoded_cells};
+use anabranch_tree::NodeStore;
+use itertools::Itertools;
+use parking_lot::Mutex;
 
-use crate::{CommitContent, RowDelta, RowWrite, TableWrites, WriteKind};
+use crate::{BulkWrite, CommitContent, Result, RowDelta, RowWrite, TableWrites, WriteKind};
+
+/// In a bulk write that removes more distinct cells than this, every value counts as removed.
+const MAX_REMOVED_CELL_COUNT: usize = 500_000;
+
+const MAX_CACHED_WRITE_COUNT: usize = 16;
+
+/// The hash of a bulk write and its table, and the result of [`BulkWrite::find_removed_cells`].
+type ScannedWrite = ([u8; HASH_LENGTH], Option<Arc<RemovedCells>>);
+
+/// A bulk write is decoded again for each of its rows, so it cannot keep the result of its scan.
+static SCANNED_WRITES: Mutex<VecDeque<ScannedWrite>> = Mutex::new(VecDeque::new());
 
 impl CommitContent {
     /// If a write of release 0.1.0 may have given its key to another row, returns this content with such
@@ -33,35 +50,117 @@ fn mark_writes(writes: &[RowWrite]) -> Option<Vec<RowWrite>> {
     if writes.len() < 2 || writes.iter().any(|write| write.kind != WriteKind::LegacyEdit) {
         return None;
     }
-    // No schema is at hand, so the cells of a deleted row have no column.
-    let mut removed_cells = HashSet::new();
-    for write in writes {
-        match &write.delta {
-            RowDelta::Update(cells) => removed_cells
-                .extend(cells.iter().map(|it| (Some(it.column), encode_cell(&it.before)))),
+    let mut removed = RemovedCells::default();
+    writes.iter().for_each(|write| removed.add_cells(&write.delta));
+    let mark_write = |write: &RowWrite| RowWrite { kind: removed.get_kind(write), ..write.clone() };
+    let has_key_update = writes.iter().any(|it| removed.is_reusing_key(it));
+    has_key_update.then(|| writes.iter().map(mark_write).collect())
+}
+
+impl BulkWrite {
+    /// Returns whether release 0.1.0 has made this write, and it may have changed the keys of rows.
+    pub(crate) fn may_have_legacy_key_updates(&self) -> bool {
+        // A statement that gives many rows new keys derives them from some column.
+        self.is_legacy && !self.before.is_empty() && !self.read_columns.is_empty()
+    }
+
+    /// Returns the kind that `write`, which is a part of this write of release 0.1.0, would have in a list.
+    pub(super) fn get_legacy_kind(
+        &self,
+        nodes: &NodeStore,
+        table: &TableSchema,
+        write: &RowWrite,
+    ) -> Result<WriteKind> {
+        if !self.may_have_legacy_key_updates() {
+            return Ok(WriteKind::LegacyEdit);
+        }
+        let key = compute_hash(&encode(&(self, table)));
+        let cached = SCANNED_WRITES.lock().iter().find(|it| it.0 == key).map(|it| it.1.clone());
+        let removed = match cached {
+            Some(removed) => removed,
+            None => {
+                let removed = self.find_removed_cells(nodes, table)?.map(Arc::new);
+                let mut cache = SCANNED_WRITES.lock();
+                cache.truncate(MAX_CACHED_WRITE_COUNT - 1);
+                cache.push_front((key, removed.clone()));
+                removed
+            }
+        };
+        Ok(removed.map_or(WriteKind::LegacyEdit, |removed| removed.get_kind(write)))
+    }
+
+    /// Returns the cells that this write has removed, if it may have given a key to another row.
+    fn find_removed_cells(
+        &self,
+        nodes: &NodeStore,
+        table: &TableSchema,
+    ) -> Result<Option<RemovedCells>> {
+        let list_writes = || {
+            self.diff_rows(nodes, table).filter_map_ok(|RowChange { key, before, after }| {
+                let delta = RowDelta::compute(table, before.as_ref(), after.as_ref())?;
+                let relative_columns = delta.select_written_columns(&self.read_columns);
+                Some(RowWrite { relative_columns, ..RowWrite::from_delta(key, delta) })
+            })
+        };
+        let mut removed = RemovedCells::default();
+        for write in list_writes() {
+            removed.add_cells(&write?.delta);
+            if removed.hashes.len() > MAX_REMOVED_CELL_COUNT {
+                removed = RemovedCells { has_every_cell: true, ..RemovedCells::default() };
+                break;
+            }
+        }
+        let has_key_update =
+            list_writes().process_results(|mut all| all.any(|it| removed.is_reusing_key(&it)))?;
+        Ok(has_key_update.then_some(removed))
+    }
+}
+
+/// The values that the writes of one commit have removed from one table.
+#[derive(Default)]
+struct RemovedCells {
+    /// Of each encoded cell with its column. No schema is at hand, so those of a deleted row have none.
+    hashes: HashSet<u64>,
+    /// Whether they were too many, so that every value counts as removed.
+    has_every_cell: bool,
+}
+
+impl RemovedCells {
+    fn hash_cell(column: Option<ColumnId>, cell: &[u8]) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one((column, cell))
+    }
+
+    fn add_cells(&mut self, delta: &RowDelta) {
+        match delta {
+            RowDelta::Update(cells) => self.hashes.extend(
+                cells.iter().map(|it| Self::hash_cell(Some(it.column), &encode_cell(&it.before))),
+            ),
             RowDelta::Delete(row) => {
-                removed_cells.extend(split_encoded_cells(row).map(|cell| (None, cell.to_vec())))
+                self.hashes.extend(split_encoded_cells(row).map(|cell| Self::hash_cell(None, cell)))
             }
             RowDelta::Insert(_) => {}
         }
     }
-    // The commit may also have edited some cells of the moved row. An increment reads its cell.
-    let is_reusing_key = |write: &RowWrite| {
+
+    /// The commit may also have edited some cells of the moved row. An increment reads its cell.
+    fn is_reusing_key(&self, write: &RowWrite) -> bool {
         let RowDelta::Update(cells) = &write.delta else { return false };
         let assigned = cells.iter().filter(|cell| !write.relative_columns.contains(&cell.column));
         let moved = assigned.filter(|cell| {
-            let mut columns = [Some(cell.column), None].into_iter();
-            columns.any(|column| removed_cells.contains(&(column, encode_cell(&cell.after))))
+            let (value, mut columns) =
+                (encode_cell(&cell.after), [Some(cell.column), None].into_iter());
+            self.has_every_cell
+                || columns.any(|column| self.hashes.contains(&Self::hash_cell(column, &value)))
         });
         2 * moved.count() >= cells.len()
-    };
-    let mark_write = |write: &RowWrite| {
-        let kind = match write.delta {
+    }
+
+    /// Returns the kind of `write`, given that some write of its table is reusing a key.
+    fn get_kind(&self, write: &RowWrite) -> WriteKind {
+        match write.delta {
             RowDelta::Insert(_) => WriteKind::KeyUpdate,
-            RowDelta::Update(_) if !is_reusing_key(write) => write.kind,
+            RowDelta::Update(_) if !self.is_reusing_key(write) => WriteKind::LegacyEdit,
             _ => WriteKind::FormerKey,
-        };
-        RowWrite { kind, ..write.clone() }
-    };
-    writes.iter().any(is_reusing_key).then(|| writes.iter().map(mark_write).collect())
+        }
+    }
 }

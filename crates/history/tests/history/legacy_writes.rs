@@ -9,7 +9,16 @@ use crate::fixture::Database;
 
 fn create_commit(database: &Database, sql: &str, kind: WriteKind, nonce: u64) -> Commit {
     let mut content = CommitContent { nonce, ..CommitContent::clone(&database.commit(sql)) };
-    let TableWrites::Rows(writes) = &mut content.changesets[0].tables[0].1 else { unreachable!() };
+    let writes = match &mut content.changesets[0].tables[0].1 {
+        TableWrites::Rows(writes) => writes,
+        TableWrites::Bulk(write) => {
+            (write.is_legacy, write.metadata) = (true, None);
+            // Release 0.1.0 also recorded the key columns that a statement read.
+            let rows = database.history.get_head(&database.branch).unwrap();
+            write.read_columns.extend(&rows.schema.tables.values().next().unwrap().primary_key);
+            return Commit::new(content);
+        }
+    };
     for write in writes {
         write.kind = kind;
         if kind == WriteKind::LegacyEdit {
@@ -111,11 +120,12 @@ fn key_update_of_the_first_release_conflicts_with_a_write_to_a_reused_key() {
         ("UPDATE users SET name = upper(name)", false),
         ("DELETE FROM users WHERE id = 5; UPDATE users SET name = 'Bo'", false),
     ] {
-        let legacy = create_commit(&start, sql, WriteKind::LegacyEdit, 1);
-        assert_eq!(Commit::from_record(&legacy.to_record()).unwrap().id(), legacy.id());
-        for other in
+        for (author, other) in itertools::iproduct!(
+            [&start, &start.with_bulk_writes()],
             ["UPDATE users SET note = 'x' WHERE id = 6", "INSERT INTO grants VALUES (1, 6)"]
-        {
+        ) {
+            let legacy = create_commit(author, sql, WriteKind::LegacyEdit, 1);
+            assert_eq!(Commit::from_record(&legacy.to_record()).unwrap().id(), legacy.id());
             for [first, second] in
                 [[legacy.clone(), start.commit(other)], [start.commit(other), legacy.clone()]]
             {

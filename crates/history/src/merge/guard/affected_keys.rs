@@ -100,7 +100,10 @@ impl<'a> AffectedKeys<'a> {
                 TableWrites::Bulk(write) => {
                     for change in write.diff_rows(nodes, table) {
                         let change = change?;
-                        if write.has_only_key_updates() || change.affects_columns(table, columns) {
+                        if write.has_only_key_updates()
+                            || write.may_have_legacy_key_updates()
+                            || change.affects_columns(table, columns)
+                        {
                             visit(&change.key)?;
                         }
                     }

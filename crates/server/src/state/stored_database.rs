@@ -124,15 +124,18 @@ impl ObjectReader<'_> {
         let chunk = store.get_chunk(root)?;
         match chunk.payload().first() {
             Some(1) => (self.decode_object::<DatabaseVersion1>(&chunk, |_| Vec::new())?)
-                .into_database(|(branch, index)| Ok(BranchLog::new(branch, index.into()))),
+                .into_database(|(branch, index)| self.complete_index(branch, index.into())),
             Some(2) => (self.decode_object::<DatabaseVersion2>(&chunk, |_| Vec::new())?)
                 .into_database(|(branch, index)| self.complete_index(branch, index)),
             _ => self.decode_object(&chunk, list_branch_objects)?.into_database(|hash| {
                 let chunk = store.get_chunk(&hash)?;
                 if chunk.payload().first() == Some(&1) {
-                    return Ok(self
-                        .decode_object::<BranchVersion1>(&chunk, |_| Vec::new())?
-                        .into_log());
+                    let stored: BranchVersion1 = self.decode_object(&chunk, |_| Vec::new())?;
+                    if !stored.branch.has_legacy_entries(self.nodes) {
+                        return Ok(stored.into_log());
+                    }
+                    let log = self.complete_index(stored.branch, stored.index)?;
+                    return Ok(BranchLog { resumption_indexes: stored.resumption_indexes, ..log });
                 }
                 let stored: StoredBranch = self.decode_object(&chunk, |_| Vec::new())?;
                 let requests = stored.requests.clone();
@@ -141,8 +144,8 @@ impl ObjectReader<'_> {
         }
     }
 
-    /// Returns the log of `branch`, whose `index` has format version 2 of the database. That index lacks
-    /// the records by which a merge finds the deletes and amendments of a table, so it is derived again.
+    /// Returns the log of `branch`, whose `index` an earlier release has built. That index lacks records by
+    /// which a merge finds deletes, amendments, or the choices and key updates of 0.1.0, so it is derived again.
     fn complete_index(&self, branch: Branch, index: StoredWriteIndex) -> Result<BranchLog> {
         match WriteIndex::rebuild(self.nodes, &branch).map_err(ServerError::from) {
             // A damaged log must fail only the requests that need it.

@@ -4,9 +4,13 @@
 //! merge needs to know which rows and columns those were, but not their values.
 
 use anabranch_table::{ColumnId, Key, SchemaVersion, TableId};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{Commit, CommitContent, CommitKind, RowDelta, TableWrites};
+
+/// The nonce of a graft that has [`WriteSummary::KeyChange`] for its key changes. Release 0.2.0 left it 0.
+const MARKING_GRAFT_NONCE: u64 = 1;
 
 /// One write of the commit that a graft replaces.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +84,24 @@ impl Commit {
             kind: CommitKind::Graft { missing: self.id() },
             parents: self.parents.clone(),
             omitted_writes,
+            nonce: MARKING_GRAFT_NONCE,
             ..CommitContent::default()
         })
+    }
+
+    /// Returns the tables in which this graft of an earlier release may omit key changes that it does not
+    /// mark. A key change is two updates, or a removal and another write.
+    pub(crate) fn list_unmarked_tables(&self) -> Vec<(SchemaVersion, TableId)> {
+        let writes = self.omitted_writes.iter().filter(|_| self.nonce != MARKING_GRAFT_NONCE);
+        let by_table = writes.into_group_map_by(|it| (it.version, it.table)).into_iter();
+        let may_change_key = |writes: &[&OmittedWrite]| {
+            let count = |is_counted: fn(&WriteSummary) -> bool| {
+                writes.iter().filter(|it| is_counted(&it.summary)).count()
+            };
+            let removal_count = count(|it| *it == WriteSummary::Other);
+            count(|it| matches!(it, WriteSummary::Update(_))) > 1
+                || (1..writes.len()).contains(&removal_count)
+        };
+        by_table.filter(|it| may_change_key(&it.1)).map(|it| it.0).collect()
     }
 }

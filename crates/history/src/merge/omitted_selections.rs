@@ -3,7 +3,8 @@
 //! Unless the key of a copy contains that of its source, several rows can supply it, also with equal cells.
 //! The branch has no lineage of a retired version to compare with the author's. A write or a reference to
 //! such a copy therefore conflicts if its author had an undeliverable write to what selects its source: to
-//! that source itself, or to any row that can displace it.
+//! that source itself, or to any row that can displace it. A graft of release 0.2.0 does not mark key
+//! changes, so one that may have some counts as displacing every row of their tables.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,12 +42,13 @@ impl WriteCheck<'_> {
                     else {
                         return Ok(());
                     };
-                    if rows.history.get_base_row(rows.branch, rows.version, &copy)?.is_none() {
-                        return Ok(());
-                    }
+                    let grafts = displacing.get(&copy.table).map_or(&[][..], Vec::as_slice);
+                    let has_copy =
+                        rows.history.get_base_row(rows.branch, rows.version, &copy)?.is_some();
                     for write in self.list_heads(table, &key, reference, first_position)? {
-                        let grafts = displacing.get(&copy.table).map_or(&[][..], Vec::as_slice);
-                        if (reference.is_some() || write.has_base_row())
+                        // A delete also misses a row that has another key.
+                        if (has_copy || (write.is_delete() && !grafts.is_empty()))
+                            && (reference.is_some() || write.has_base_row())
                             && self.may_have_other_source((table, &write), index, grafts)?
                         {
                             conflicts.push(self.create_conflict(table, &write, reference, None)?);
@@ -96,29 +98,39 @@ impl WriteCheck<'_> {
         &self,
         grafts: &'g [(Stamp, Commit)],
     ) -> Result<BTreeMap<TableId, Vec<SelectingGraft<'g>>>> {
-        let (history, branch, mut found) = (self.rows.history, self.rows.branch, BTreeMap::new());
+        let (history, branch) = (self.rows.history, self.rows.branch);
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        let mut add_grafts = |version: SchemaVersion, table, selecting: &[_]| -> Result<()> {
+            let mut tables = BTreeSet::from([table]);
+            for newer in (version.0 + 1..=self.rows.version.0).map(SchemaVersion) {
+                history.get_plan(branch, newer)?.get_data_flow().add_dependent_tables(&mut tables);
+            }
+            tables.into_iter().for_each(|table| found.entry(table).or_default().extend(selecting));
+            Ok(())
+        };
+        for (stamp, graft) in grafts {
+            for (version, table) in graft.list_unmarked_tables() {
+                add_grafts(version, table, &[(stamp, version)])?;
+            }
+        }
         for version in (2..=self.rows.version.0).map(SchemaVersion) {
             let plan = history.get_plan(branch, version)?;
             for &table in plan.schema().tables.keys() {
-                let data_flow = plan.get_data_flow();
-                let traced = data_flow.find_copy_sources(table, true);
-                let traced = match traced.is_some() && self.has_source_key(version, table)? {
-                    true => None,
-                    false => traced,
-                };
-                for (sources, is_traced) in
-                    [(data_flow.find_untraced_sources(table), false), (traced, true)]
+                if let Some(sources) = plan.get_data_flow().find_untraced_sources(table) {
+                    add_grafts(
+                        version,
+                        table,
+                        &self.select_grafts(grafts, version, sources, false)?,
+                    )?;
+                }
+                if let Some(sources) = plan.get_data_flow().find_copy_sources(table, true)
+                    && !self.has_source_key(version, table)?
                 {
-                    let Some(sources) = sources else { continue };
-                    let selecting = self.select_grafts(grafts, version, sources, is_traced)?;
-                    let mut tables = BTreeSet::from([table]);
-                    for newer in (version.0 + 1..=self.rows.version.0).map(SchemaVersion) {
-                        let plan = history.get_plan(branch, newer)?;
-                        plan.get_data_flow().add_dependent_tables(&mut tables);
-                    }
-                    for table in tables {
-                        found.entry(table).or_insert_with(Vec::new).extend(&selecting);
-                    }
+                    add_grafts(
+                        version,
+                        table,
+                        &self.select_grafts(grafts, version, sources, true)?,
+                    )?;
                 }
             }
         }
@@ -198,7 +210,8 @@ impl WriteCheck<'_> {
                 continue;
             }
             let selecting = plan.get_data_flow().list_selecting_columns().into_iter();
-            let columns = Vec::from_iter(selecting.filter(|it| it.0 == source.table).map(|it| it.1));
+            let columns =
+                Vec::from_iter(selecting.filter(|it| it.0 == source.table).map(|it| it.1));
             let previous = SchemaVersion(version.0 - 1);
             if self.has_omitted_input(write, &origins, previous, source, &columns)? {
                 return Ok(true);

@@ -12,7 +12,10 @@ use super::adoption::{adopt_version, find_publication};
 use super::common_ancestor::ignore_unavailable;
 use super::lazy_backlog::require_short_backlog;
 use super::switch::switch_version;
-use super::{MAX_DROPPED_ROW_COUNT, MigrateReport, MigrationSource, list_unapplied_files};
+use super::{
+    MAX_DROPPED_ROW_COUNT, MigrateReport, MigrationSource, list_unapplied_files,
+    needs_published_result,
+};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::record_migration_conflicts;
@@ -59,6 +62,16 @@ pub(super) fn apply_migration(
     }
     let plan = start.get_history().compile_plan(start.get_head(), file);
     let remote = match (remote.cloned(), plan) {
+        (None, Ok(plan)) if needs_published_result(storage, &start, &plan)? => {
+            find_publication(connections, &start, file).ok_or_else(|| {
+                let message = format!(
+                    "this release cannot reproduce migration {}, and the remote that has its result does not answer",
+                    file.version
+                );
+                let hint = "repeat the command when it answers";
+                Error::refuse_with_hint(ErrorCode::Unavailable, message, hint)
+            })?
+        }
         (None, Ok(plan)) => {
             let mut remote = None;
             if let MigrationSource::Files(_) = source {

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
-use anabranch_migrate::{Dialect, MigrationFile, compute_chain_hash};
+use anabranch_migrate::{Dialect, MigrationFile, Plan, compute_chain_hash};
 use anabranch_mirror::{RunCache, Verdicts, VersionRange, list_verdicts, read_verdicts};
 use anabranch_protocol::{DEFAULT_BRANCH, Migrations};
 use anabranch_table::SchemaVersion;
@@ -285,24 +285,12 @@ fn require_reproducible_on_main(
     workspace: &Workspace,
     files: &[MigrationFile],
 ) -> Result<()> {
-    let Workspace { stores, state, .. } = workspace;
+    let state = &workspace.state;
     let upstream = state.branch.upstream.as_ref().filter(|_| state.branch_name != DEFAULT_BRANCH);
     let Some(Upstream { remote, .. }) = upstream else { return Ok(()) };
-    let fetch_verdicts = || -> Result<Verdicts> {
-        let main = Upstream::new(remote, DEFAULT_BRANCH);
-        let mut main =
-            create_short_timeout_connections(storage).get_anonymous_branch(stores, state, main)?;
-        Ok(list_verdicts(&main.request_status(stores)?))
-    };
-    let Some(verdicts) = fetch_verdicts().ok().or_else(|| read_remote_verdicts(workspace, remote))
-    else {
-        return Err(Error::refuse_with_hint(
-            ErrorCode::Unavailable,
-            "the remote has yet to tell this release which migrations it reproduces, and does not answer",
-            format!(
-                "repeat the command when it answers, or continue on the branch {DEFAULT_BRANCH}"
-            ),
-        ));
+    let fetched = fetch_verdicts(storage, workspace, remote);
+    let Some(verdicts) = fetched.or_else(|| read_remote_verdicts(workspace, remote)) else {
+        return Err(create_missing_verdicts_error());
     };
     let mut chain_hash = workspace.get_head().get_chain_hash();
     for file in files {
@@ -313,6 +301,42 @@ fn require_reproducible_on_main(
         }
     }
     Ok(())
+}
+
+/// Returns whether the default branch must take the remote's result of `plan`. Fails if `plan` is
+/// published, and the remote has never told this release whether it reproduces that.
+fn needs_published_result(
+    storage: &CloneStorage,
+    workspace: &Workspace,
+    plan: &Plan,
+) -> Result<bool> {
+    let (state, schema) = (&workspace.state, plan.schema());
+    let upstream = state.branch.upstream.as_ref().filter(|_| state.branch_name == DEFAULT_BRANCH);
+    let Some(Upstream { remote, .. }) = upstream else { return Ok(false) };
+    let verdicts = match read_remote_verdicts(workspace, remote) {
+        None if schema.version <= state.branch.progress.upstream_version => {
+            fetch_verdicts(storage, workspace, remote).ok_or_else(create_missing_verdicts_error)?
+        }
+        stored => stored.unwrap_or_default(),
+    };
+    Ok(verdicts.contains(&(schema.chain_hash, false)))
+}
+
+/// Returns the verdicts of `remote` about its default branch, if it answers.
+fn fetch_verdicts(storage: &CloneStorage, workspace: &Workspace, remote: &str) -> Option<Verdicts> {
+    let (Workspace { stores, state, .. }, main) =
+        (workspace, Upstream::new(remote, DEFAULT_BRANCH));
+    let connections = create_short_timeout_connections(storage);
+    let mut main = connections.get_anonymous_branch(stores, state, main).ok()?;
+    Some(list_verdicts(&main.request_status(stores).ok()?))
+}
+
+fn create_missing_verdicts_error() -> Error {
+    Error::refuse_with_hint(
+        ErrorCode::Unavailable,
+        "the remote has yet to tell this release which migrations it reproduces, and does not answer",
+        "repeat the command when it answers",
+    )
 }
 
 /// Returns the verdicts in the last reply of `remote` about its default branch.

@@ -383,6 +383,15 @@ impl InsertMover<'_> {
         let get_row = |key: Key| RowId { table: table.id, key };
         let next =
             self.next_ordinals.entry(get_row(encode_content_key(first_uuid, 0))).or_default();
+        // A revision of an earlier release keeps the ordinals with which that release has shown it.
+        let reuses_keys =
+            self.sides.merge.request.separation.is_some() && insert.write.metadata.is_none();
+        let is_unused = |row: &RowId| -> Result<bool> {
+            let history = self.sides.read_key(former.version, row)?;
+            let newest = || history.select_target(table, None);
+            Ok(history.writes.is_empty()
+                || (reuses_keys && newest().list_newest(|_| true).iter().all(|it| it.is_delete())))
+        };
         let (ordinal, row) = loop {
             let tree = self.rows.get_rows_tree(table.id);
             let ordinal = find_free_ordinal(history.get_nodes(), &tree, first_uuid, *next)?;
@@ -390,7 +399,7 @@ impl InsertMover<'_> {
             *next = ordinal + 1;
             // The merged rows can lack a key because it has a conflict.
             if base.get_row(&row.key)?.is_none()
-                && self.sides.read_key(former.version, &row)?.writes.is_empty()
+                && is_unused(&row)?
                 && self.new_keys.insert(WriteTarget::from_key(former.version, row.clone()))
             {
                 break (ordinal, row);

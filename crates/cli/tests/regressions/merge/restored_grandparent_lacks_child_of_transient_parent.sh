@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# Promise (merging.md#resolving): when a delete loses, its row returns with the children that it removed.
-# A child stays deleted if the same commit had moved it to a new parent, through which the cascade reached it.
-# Cause: the commit has no write to that parent, so nothing links the two deletes. CONTROL=1 inserts the parent in an earlier commit.
+# When a delete loses, its row returns with the children that it removed. That includes a child which the same commit had moved
+# to a new parent, through which the cascade reached it. CONTROL=1 inserts that parent in an earlier commit.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE projects (id INTEGER PRIMARY KEY, name TEXT);
   CREATE TABLE issues (id INTEGER PRIMARY KEY, project INTEGER REFERENCES projects ON DELETE CASCADE);

@@ -60,10 +60,11 @@ pub(super) fn pull_entries(
 
 fn fetch_and_merge(
     exchange: &mut Exchange,
-    mut fetched: Option<Box<FetchedMirror>>,
+    fetched: Option<Box<FetchedMirror>>,
     policy: ConflictPolicy,
-    refusal: Option<Refusal>,
+    mut refusal: Option<Refusal>,
 ) -> StepResult<()> {
+    let mut fetched = fetched.or_else(|| refusal.as_mut()?.fetched.take());
     let refusals = refusal.as_ref().map_or(&[][..], |refusal| &refusal.conflicts);
     let (mut missing, mut is_log_retained) = (MissingHistory::default(), false);
     let chain = loop {

@@ -46,6 +46,8 @@ pub(super) struct Refusal {
     pub conflicts: Vec<Conflict>,
     /// The last entry of the branch when the commits were read.
     pub tip: EntryReference,
+    /// The mirror, if the refusal had its entries.
+    pub fetched: Option<Box<FetchedMirror>>,
 }
 
 /// Delivers everything. With `should_pull`, the last request also asks for new entries.
@@ -125,10 +127,10 @@ pub(super) fn push_commits(
             // commits again together with their causes.
             conflicts
                 .retain(|it| it.kind != ConflictKind::KeyCollision && it.consequences.is_empty());
-            Ok(PushResult::Refused(Refusal { conflicts, tip }))
+            Ok(PushResult::Refused(Refusal { conflicts, tip, fetched: fetched.transpose()? }))
         }
         Some(PushStatus::RetiredVersion(_) | PushStatus::IrreproducibleMigration(_)) => {
-            Ok(PushResult::Refused(Refusal { conflicts: Vec::new(), tip }))
+            Ok(PushResult::Refused(Refusal { conflicts: Vec::new(), tip, fetched: None }))
         }
         Some(_) => Err(create_version_error(head, &reply.chain).into()),
     }
@@ -137,7 +139,8 @@ pub(super) fn push_commits(
 /// Returns the result that causes a pull, if an accepted claim waits for one. That claim blocks
 /// `migrate`, so the pull must precede a version error.
 fn request_pull_of_claim(exchange: &Exchange) -> Option<PushResult> {
-    let refusal = Refusal { conflicts: Vec::new(), tip: exchange.update.get_head().get_tip() };
+    let tip = exchange.update.get_head().get_tip();
+    let refusal = Refusal { conflicts: Vec::new(), tip, fetched: None };
     exchange.update.state.claim_in_doubt.map(|_| PushResult::Refused(refusal))
 }
 

@@ -79,7 +79,7 @@ pub(super) struct FetchedMirror {
 /// The answer to a request.
 pub(super) struct ReceivedReply {
     pub reply: SyncReply,
-    /// `None` after a refused push, and if the store has no valid mirror to continue.
+    /// `None` if the store has no valid mirror to continue, and after a refusal that needs another pull.
     pub fetched: Option<Result<Box<FetchedMirror>>>,
 }
 
@@ -122,7 +122,9 @@ pub(super) fn make_round_trip(
             result => break result?,
         }
     };
-    let fetched = prepared.filter(|_| is_accepted(&reply)).map(|(target, mirrors, pull)| {
+    // A lazy clone asks again, for the paths that the merge of its commits reads.
+    let is_conflicted = matches!(reply.push_status, Some(PushStatus::Conflicted(_)));
+    let fetched = prepared.filter(|_| is_accepted(&reply) || is_conflicted).map(|(target, mirrors, pull)| {
         target.receive_mirror(stores, &reply, || Ok(mirrors.complete_pull(pull, &reply)?))
     });
     Ok(ReceivedReply { reply, fetched })

@@ -1,7 +1,8 @@
 //! A local cluster whose nodes are child processes, so that each can be failed separately.
 
 use std::fs::{self, File};
-use std::net::{SocketAddr, TcpListener};
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -74,6 +75,19 @@ impl Node {
             self.process = Some(Process::spawn(command.stdout(log.try_clone()?).stderr(log))?);
         }
         Ok(())
+    }
+
+    /// Returns the sum of the samples of the metric `name`.
+    pub fn read_metric(&self, name: &str) -> Result<f64> {
+        let log = fs::read_to_string(&self.log_path)?;
+        let (_, rest) = log.rsplit_once("monitoring_address").context("no monitoring address")?;
+        let address = rest.split('"').find_map(|it| it.parse::<SocketAddr>().ok());
+        let mut stream = TcpStream::connect(address.context("invalid monitoring address")?)?;
+        stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n")?;
+        let (response, prefix) = (std::io::read_to_string(stream)?, format!("anabranch_{name}"));
+        let samples =
+            response.lines().filter(|line| line.split(['{', ' ']).next() == Some(&prefix));
+        samples.map(|line| Ok(line.rsplit(' ').next().unwrap_or_default().parse::<f64>()?)).sum()
     }
 
     fn remove_witness(&self) {

@@ -4,6 +4,7 @@
 mod branches;
 mod check;
 mod cluster;
+mod conflicts;
 mod dataset;
 mod demo;
 mod driver;
@@ -78,6 +79,8 @@ enum Command {
     Rekey(rekey::RekeyOptions),
     /// Time single clones, commits, syncs, pulls and upgrades on an idle cluster
     Operations(operations::OperationOptions),
+    /// Time syncs with and without a conflict, and let many clones write one cell
+    Conflicts(conflicts::ConflictOptions),
     /// Measure merging the fleet's commits into a branch, pushing it, and merging it back
     Branches(branches::BranchOptions),
     /// Measure acknowledged pushes a second on three nodes, and check the final rows
@@ -177,6 +180,12 @@ fn run_command(arguments: Arguments) -> Result<bool> {
             let report = throughput::measure_throughput(&options, &find_product()?)?;
             if prints_json {
                 println!("{}", serde_json::to_string(&report)?);
+            }
+        }
+        Some(Command::Conflicts(options)) => {
+            match conflicts::measure_conflicts(&options, &find_product()?)? {
+                report if prints_json => println!("{}", serde_json::to_string(&report)?),
+                report => print!("{report}"),
             }
         }
         Some(Command::Branches(options)) => branches::measure_branches(&options, &find_product()?)?,

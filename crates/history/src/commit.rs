@@ -2,6 +2,7 @@
 
 mod replacement;
 
+use std::collections::HashSet;
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -129,6 +130,8 @@ struct CommitBody {
 }
 
 impl Commit {
+    /// The message of a commit that resolves conflicts with the remote.
+    pub const RESOLUTION_MESSAGE: &str = "Resolve conflicts with the remote";
     /// The message of each part of a resolution.
     pub const RESOLUTION_PART_MESSAGE: &str = "Part of a resolution";
 
@@ -243,6 +246,13 @@ impl Commit {
         let trees = bulk_writes.flat_map(|write| write.list_trees());
         trees.filter(|tree| !tree.is_empty()).cloned().collect()
     }
+}
+
+/// Returns the commits that are not a parent of another of `commits`.
+pub fn find_tips(commits: &[Commit]) -> Vec<Parent> {
+    let parents = commits.iter().flat_map(|commit| &commit.parents);
+    let parents: HashSet<_> = parents.map(Parent::get_id).collect();
+    commits.iter().filter(|commit| !parents.contains(&commit.id())).map(Commit::to_parent).collect()
 }
 
 impl PartialEq for Commit {

@@ -88,6 +88,11 @@ pub struct Conflict {
 }
 
 impl Conflict {
+    /// Returns whether writes to the cells of one row conflict, and not two rows.
+    pub fn is_between_cells(&self) -> bool {
+        self.kind == ConflictKind::Cell && self.causes.iter().all(|it| it.column.is_some())
+    }
+
     pub(crate) fn from_violation(version: SchemaVersion, violation: Violation) -> Self {
         let kind = match violation.kind {
             ViolationKind::Unique => ConflictKind::Unique,

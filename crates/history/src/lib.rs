@@ -49,7 +49,7 @@ pub use changeset::{
     RowDelta, RowWrite, TableWrites, WriteKind, WriteMetadata,
 };
 pub use claim_guard::{ClaimGuard, RowGuard};
-pub use commit::{Commit, CommitContent, CommitId, CommitKind, Parent, ReplacedCommit};
+pub use commit::{Commit, CommitContent, CommitId, CommitKind, Parent, ReplacedCommit, find_tips};
 pub use conflict::{Conflict, ConflictKind};
 pub use entry::{AcceptedCommit, Entry, EntryKind, EntryReference};
 pub use entry_changes::EntryChanges;
@@ -65,7 +65,7 @@ pub use omitted_write::OmittedWrite;
 pub use operation::{INEXACT_OPERATION_INDEX, MAX_LINKED_COUNT, Operation};
 pub use push::{BatchOutcome, Push, PushResult};
 pub use record::{BULK_ROW_COUNT, WRITE_OVERHEAD};
-pub use resolve::{ConflictOrigin, Side, compute_copy_identity};
+pub use resolve::{ConflictOrigin, PushPolicy, Side, compute_copy_identity};
 pub use series::CommitSeries;
 pub use stamp::Ancestors;
 pub use target::{WriteId, WriteTarget};

@@ -45,17 +45,25 @@ impl Branch {
         Ok(Entry::from_record(&encoded.ok_or(HistoryError::EntryNotHeld(index))??)?)
     }
 
-    /// Returns the commit at `position`, by a binary search of the held entries.
-    pub(crate) fn get_commit_at(&self, nodes: &NodeStore, position: u64) -> Result<Commit> {
-        let (mut low, mut high) = (self.find_first_held_index(nodes)? - 1, self.tip.index);
+    /// Returns the entry that has the commit at `position`. The search starts at the end of the log, which
+    /// is usually in memory.
+    pub(crate) fn find_entry_at(&self, nodes: &NodeStore, position: u64) -> Result<Entry> {
+        let (mut low, mut high, mut distance) = (0, self.tip.index, 1_u64);
         while low < high {
-            let index = low.midpoint(high);
-            match self.find_entry_end(nodes, index)?.is_some_and(|(_, end)| end <= position) {
-                true => low = index + 1,
-                false => high = index,
-            }
+            let index = low.midpoint(high).max(high.saturating_sub(distance));
+            distance = distance.saturating_mul(2);
+            let is_earlier = match self.find_entry_end(nodes, index) {
+                Err(HistoryError::EntryNotHeld(_)) => true,
+                end => end?.is_some_and(|(_, end)| end <= position),
+            };
+            if is_earlier { low = index + 1 } else { high = index }
         }
-        let entry = self.get_entry(nodes, low)?;
+        self.get_entry(nodes, low)
+    }
+
+    /// Returns the commit at `position`.
+    pub(crate) fn get_commit_at(&self, nodes: &NodeStore, position: u64) -> Result<Commit> {
+        let entry = self.find_entry_at(nodes, position)?;
         self.require_trees(&entry)?;
         let found = entry.list_stamped_commits().find(|(stamp, _)| stamp.position == position);
         found.map(|(_, commit)| commit.clone()).ok_or_else(|| {
@@ -81,6 +89,16 @@ impl Branch {
     pub fn count_commits_after(&self, nodes: &NodeStore, index: u64) -> Result<u64> {
         let end = self.find_entry_end(nodes, index)?;
         Ok(end.map_or(0, |(_, position)| self.end_position - position))
+    }
+
+    /// Returns the position after `entry`, if the log has that.
+    pub(crate) fn find_position_after(
+        &self,
+        nodes: &NodeStore,
+        entry: &EntryReference,
+    ) -> Result<Option<u64>> {
+        let found = self.find_entry_end(nodes, entry.index)?;
+        Ok(found.filter(|(reference, _)| reference == entry).map(|(_, end_position)| end_position))
     }
 
     /// Returns the ID of the entry with `index` and the position after its commits.

@@ -12,7 +12,7 @@ use itertools::Itertools;
 
 use crate::{
     Branch, ClaimGuard, Commit, Conflict, Entry, History, HistoryError, MergeOutcome, MergeRequest,
-    PreparedMerge, Result, TableWrites, Upgrade, WriteIndex,
+    PreparedMerge, PushPolicy, Result, TableWrites, Upgrade, WriteIndex,
 };
 
 /// A push with more listed row writes than this delays other pushes noticeably.
@@ -34,6 +34,8 @@ pub struct Push {
     pub commits: Vec<Commit>,
     /// The guard of the last commit, if the push is a claim.
     pub claim_guard: Option<ClaimGuard>,
+    /// If set, plain conflicts are resolved by a further commit, instead of refusing the push.
+    pub policy: Option<PushPolicy>,
     /// The ID of the pushing token.
     pub token_id: Option<u64>,
     /// The result of [`History::prepare_push`], if it was called.
@@ -57,6 +59,16 @@ impl Push {
     fn list_writes(&self) -> impl Iterator<Item = &(anabranch_table::TableId, TableWrites)> {
         let changesets = self.commits.iter().flat_map(|commit| commit.list_affected_changesets());
         changesets.flat_map(|changeset| &changeset.tables)
+    }
+
+    fn is_large(&self) -> bool {
+        let count_writes = |(_, writes): &(_, TableWrites)| match writes {
+            TableWrites::Rows(writes) => writes.len(),
+            TableWrites::Bulk(_) => EXPENSIVE_WRITE_COUNT + 1,
+        };
+        let guarded_row_count = self.claim_guard.as_ref().map_or(0, |guard| guard.rows.len());
+        let write_count: usize = self.list_writes().map(count_writes).sum();
+        write_count.max(guarded_row_count) > EXPENSIVE_WRITE_COUNT
     }
 
     fn is_writing_any(&self, rows: &HashSet<&RowId>) -> bool {
@@ -202,11 +214,46 @@ impl History {
         time: i64,
         is_expensive: bool,
     ) -> Result<MergeOutcome> {
+        if let [push @ Push { prepared: Some(prepared), .. }] = pushes
+            && let Some(resolution) = prepared.merged.entry.find_plain_resolution(&push.commits)
+        {
+            let commits = [&push.commits, std::slice::from_ref(resolution)].concat();
+            let resolved = Push { commits, policy: None, ..Push::clone(push) };
+            let merge = |push: &Push, is_expensive| {
+                self.merge_and_resolve_members(branch, index, &[push], staged, time, is_expensive)
+            };
+            return match merge(&resolved, true)? {
+                MergeOutcome::Merged(merged)
+                    if merged.entry.find_plain_resolution(&push.commits).is_some() =>
+                {
+                    Ok(MergeOutcome::Merged(merged))
+                }
+                // Another push has written the cells since, or a repeated one has been accepted.
+                _ => merge(&Push { prepared: None, ..Push::clone(push) }, false),
+            };
+        }
+        self.merge_and_resolve_members(branch, index, pushes, staged, time, is_expensive)
+    }
+
+    fn merge_and_resolve_members(
+        &self,
+        branch: &Branch,
+        index: &WriteIndex,
+        pushes: &[&Push],
+        staged: Option<&Upgrade>,
+        time: i64,
+        is_expensive: bool,
+    ) -> Result<MergeOutcome> {
         let commits =
             pushes.iter().flat_map(|push| push.commits.iter().map(|c| (c.clone(), push.token_id)));
         let (commits, token_ids): (Vec<_>, Vec<_>) = commits.unzip();
+        let policy = match pushes {
+            [push] if push.claim_guard.is_none() && !push.is_large() => push.policy.as_ref(),
+            _ => None,
+        };
         let request = MergeRequest {
             commits: &commits,
+            keeps_conflicted_rows: policy.is_some(),
             token_ids: &token_ids,
             staged,
             prepared: pushes.first().and_then(|push| push.prepared.as_ref()),
@@ -227,6 +274,18 @@ impl History {
             result => result,
         };
         let outcome = merge(request)?;
+        if let (MergeOutcome::Conflicted(conflicted), Some(policy)) = (&outcome, policy) {
+            let request = MergeRequest { prepared: None, ..request };
+            match history.resolve_plain_conflicts(branch, index, request, conflicted, policy) {
+                _ if history.get_context().is_work_limit_exceeded() => {
+                    return Err(HistoryError::ExpensiveCheck);
+                }
+                Ok(Some(merged)) => return Ok(MergeOutcome::Merged(merged)),
+                Err(error @ HistoryError::ExpensiveCheck) => return Err(error),
+                // The clone resolves the conflicts, and reports the error if it has the same one.
+                Ok(None) | Err(_) => {}
+            }
+        }
         if let (MergeOutcome::Merged(_), Some((claim, commits))) = (&outcome, commits.split_last())
             && request.claim_guard.is_some_and(|guard| !guard.has_matched_rows)
             && claim.changesets.is_empty()
@@ -239,13 +298,7 @@ impl History {
 
     /// Returns whether merging `push` would delay other pushes, so that it should be prepared.
     pub fn is_expensive(&self, branch: &Branch, push: &Push) -> Result<bool> {
-        let count_writes = |(_, writes): &(_, TableWrites)| match writes {
-            TableWrites::Rows(writes) => writes.len(),
-            TableWrites::Bulk(_) => EXPENSIVE_WRITE_COUNT + 1,
-        };
-        let guarded_row_count = push.claim_guard.as_ref().map_or(0, |guard| guard.rows.len());
-        let write_count: usize = push.list_writes().map(count_writes).sum();
-        if write_count.max(guarded_row_count) > EXPENSIVE_WRITE_COUNT {
+        if push.is_large() {
             return Ok(true);
         }
         let oldest = push.commits.iter().filter_map(Commit::get_oldest_written_version).min();

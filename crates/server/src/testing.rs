@@ -147,6 +147,17 @@ impl TestCluster {
         (metrics.written_roots.get(), metrics.root_distance.get())
     }
 
+    /// Returns how many pushes the running nodes have accepted or refused for a conflict.
+    pub fn count_pushes(&self) -> u64 {
+        let metrics = self.nodes.iter().flatten().map(|node| &node.components.metrics);
+        metrics.map(|it| it.accepted_pushes.get() + it.conflicted_pushes.get()).sum()
+    }
+
+    /// Returns how many pulls of entries the running nodes have served, with or without a push.
+    pub fn count_pulls(&self) -> u64 {
+        self.nodes.iter().flatten().map(|node| node.components.metrics.pulls.get()).sum()
+    }
+
     /// Makes every running node forget the roots of lazy clones, and delete the chunks that only those
     /// need. A read rebuilds such a root unless [`Limits::root_rebuild_commit_count`] is too low.
     pub fn expire_roots(&self) {

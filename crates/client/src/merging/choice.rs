@@ -3,8 +3,7 @@
 use anabranch_base::ErrorCode;
 use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{
-    Assignment, Conflict, ConflictKind, ConflictOrigin, HistoryError, MAX_CONFLICT_COUNT,
-    MergeRequest,
+    Assignment, Conflict, ConflictOrigin, HistoryError, MAX_CONFLICT_COUNT, MergeRequest,
 };
 use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::{MergeRule, SchemaVersion};
@@ -270,7 +269,7 @@ fn list_winning_cells(
     winner: Side,
 ) -> Result<Vec<Assignment>> {
     let mut assignments = Vec::new();
-    for conflict in conflicts.iter().filter(|conflict| is_cell_conflict(conflict)) {
+    for conflict in conflicts.iter().filter(|conflict| conflict.is_between_cells()) {
         let row = conflict.rows[0].clone();
         if let Some(cells @ Some(_)) = merge.find_side_row(winner, conflict.version, &row)? {
             let schema = merge.history.get_schema(merge.merged, conflict.version)?;
@@ -289,9 +288,4 @@ fn list_winning_cells(
         }
     }
     Ok(assignments)
-}
-
-/// Returns whether `conflict` is between writes to the cells of one row, and not between two rows.
-pub(super) fn is_cell_conflict(conflict: &Conflict) -> bool {
-    conflict.kind == ConflictKind::Cell && conflict.causes.iter().all(|it| it.column.is_some())
 }

@@ -20,7 +20,6 @@ use anabranch_table::{MergeRule, Row, RowChange, RowId, Snapshot, TableSchema, V
 use itertools::{Itertools, izip};
 
 use self::decisions::{Decision, StatementRuns};
-use super::choice::is_cell_conflict;
 use super::draft::{Draft, DraftMerge};
 use super::stop::Stop;
 use super::{Merging, Side};
@@ -58,7 +57,7 @@ impl Merging<'_> {
                         continue;
                     }
                     // No write settles whether an earlier one is in effect.
-                    if is_cell_conflict(conflict) && merge.is_disputed(conflict)? {
+                    if conflict.is_between_cells() && merge.is_disputed(conflict)? {
                         choices.push((runs.get_shown_side(), conflict.clone()));
                     }
                 }
@@ -142,7 +141,7 @@ fn apply_choices(
         let (merged, conflicts) = draft_merge.merge_commits(commits)?;
         let mut dependents = Vec::new();
         for conflict in conflicts.into_iter().filter(|it| it.version <= first.version) {
-            let has_key = conflict.kind.is_write_conflict() && !is_cell_conflict(&conflict);
+            let has_key = conflict.kind.is_write_conflict() && !conflict.is_between_cells();
             match conflict.rows.first().filter(|_| has_key) {
                 _ if conflict.version < first.version => return Err(require_side(first)),
                 Some(row) if let Some(side) = winners.get(row) => {

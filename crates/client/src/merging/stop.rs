@@ -76,6 +76,7 @@ impl Stop {
             merged: &self.conflicted,
             incoming_side: self.incoming_side,
             incoming_branch: Some(&self.incoming_branch),
+            pulled_position: 0,
         }
     }
 

@@ -3,8 +3,7 @@
 mod batches;
 mod claim;
 
-use std::collections::HashSet;
-
+pub(crate) use anabranch_history::find_tips;
 use anabranch_history::{Branch, Commit, Entry, EntryKind, Parent};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, NodeStore};
@@ -108,13 +107,6 @@ pub(crate) fn list_unacknowledged_commits(
     let mut pending = list_pending_commits(nodes, head, state, index)?;
     pending.retain(|commit| !commit.is_acknowledged(state));
     Ok(pending)
-}
-
-/// Returns the commits that are not a parent of another of `commits`.
-pub(crate) fn find_tips(commits: &[Commit]) -> Vec<Parent> {
-    let parents = commits.iter().flat_map(|commit| &commit.parents);
-    let parents: HashSet<_> = parents.map(Parent::get_id).collect();
-    commits.iter().filter(|commit| !parents.contains(&commit.id())).map(Commit::to_parent).collect()
 }
 
 impl AsRef<Commit> for PendingCommit {

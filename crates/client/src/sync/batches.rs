@@ -3,11 +3,12 @@
 use std::collections::HashSet;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Commit, CommitContent, CommitKind};
+use anabranch_history::{Commit, CommitContent, CommitKind, PushPolicy};
 use anabranch_protocol::{PushStatus, SyncRequest};
 use anabranch_table::{ChainHash, SchemaVersion};
 
 use super::exchange::{Exchange, Interruption, StepResult};
+use super::remote_resolution::report_resolutions;
 use super::round_trip::{PullTarget, ReceivedReply, make_round_trip};
 use super::sent_commits::SentCommits;
 use crate::Error;
@@ -20,6 +21,8 @@ pub(super) struct PushPlan<'a> {
     pub claim: Option<&'a Claim>,
     /// The mirror whose entries the last request asks for.
     pub target: Option<&'a PullTarget>,
+    /// Lets the remote resolve the conflicts of the last request. A later commit could end those of others.
+    pub policy: Option<&'a PushPolicy>,
     /// The schema to push at, if that is not the clone's own.
     pub schema: Option<(SchemaVersion, ChainHash)>,
 }
@@ -35,8 +38,11 @@ pub(super) fn push_batches(
     let (mut size, mut conflicted) = (RequestSize::new(pending), None);
     loop {
         let (batch, rest) = pending.split_at(size.commit_count);
-        let plan =
-            if rest.is_empty() { plan } else { PushPlan { claim: None, target: None, ..plan } };
+        let plan = if rest.is_empty() {
+            plan
+        } else {
+            PushPlan { schema: plan.schema, ..PushPlan::default() }
+        };
         let received = match push_batch(exchange, (batch, rest), plan, has_unanswered_attempt) {
             Err(Interruption::Failure(error)) if error.get_code() == ErrorCode::Limit => {
                 match conflicted {
@@ -123,6 +129,7 @@ fn push_batch(
         result => result?,
     };
     exchange.report.dropped_rows.extend_from_slice(&received.reply.dropped_rows);
+    report_resolutions(exchange, &received.reply.resolutions)?;
     if must_restart { Err(Interruption::Restart) } else { Ok(received) }
 }
 
@@ -152,6 +159,8 @@ fn create_request(exchange: &Exchange, batch: &[PendingCommit], plan: PushPlan) 
         clone,
         commits,
         claim_guard: plan.claim.map(|claim| claim.guard.clone()),
+        policy: plan.policy.cloned().map(Box::new),
+        has_commits_in_doubt: exchange.update.state.branch.progress.has_commits_in_doubt(),
         ..SyncRequest::default()
     }
 }

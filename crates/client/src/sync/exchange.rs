@@ -65,6 +65,8 @@ pub(super) struct Exchange<'a> {
     pub has_seen_change: bool,
     /// Whether the operation has learned that the remote will never accept the clone's claim.
     pub has_discarded_claim: bool,
+    /// The commits that the remote has made for the clone's policy, and that no pull has brought yet.
+    pub unpulled_resolution_count: u64,
 }
 
 impl<'a> Exchange<'a> {
@@ -87,6 +89,7 @@ impl<'a> Exchange<'a> {
             restart_count: 0,
             has_seen_change: false,
             has_discarded_claim: false,
+            unpulled_resolution_count: 0,
         })
     }
 

@@ -23,6 +23,7 @@ mod migration;
 mod other_remotes;
 mod pull;
 mod push;
+mod remote_resolution;
 mod remote_upgrade;
 mod report;
 mod round_trip;
@@ -210,7 +211,7 @@ fn run_command(
 fn push_and_pull(exchange: &mut Exchange, policy: ConflictPolicy) -> StepResult<()> {
     for push_count in 1..=MAX_PUSH_COUNT {
         let policy = if push_count < MAX_PUSH_COUNT { policy } else { ConflictPolicy::Stop };
-        match push_commits(exchange, PushOptions::default(), true)? {
+        match push_commits(exchange, PushOptions::default(), Some(policy))? {
             // Commits that were made meanwhile follow once. Later ones stay for the next sync, or
             // else a steady writer would keep this one from ending.
             PushResult::Accepted(_)
@@ -230,7 +231,7 @@ fn push_and_pull(exchange: &mut Exchange, policy: ConflictPolicy) -> StepResult<
 /// Pushes, and pulls only after a refusal, to record its conflicts or to remove its cause.
 fn push_or_stop(exchange: &mut Exchange, options: PushOptions) -> StepResult<()> {
     for _ in 0..MAX_PUSH_COUNT {
-        let PushResult::Refused(refusal) = push_commits(exchange, options, false)? else {
+        let PushResult::Refused(refusal) = push_commits(exchange, options, None)? else {
             return Ok(());
         };
         pull_entries(exchange, None, ConflictPolicy::Stop, Some(refusal))?;

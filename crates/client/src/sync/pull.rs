@@ -12,6 +12,7 @@ use anabranch_table::SchemaVersion;
 use super::exchange::{Exchange, Interruption, StepResult};
 use super::log_retention::retain_own_log;
 use super::push::Refusal;
+use super::remote_resolution::report_missed_resolutions;
 use super::round_trip::{FetchedMirror, PullTarget, fetch_mirror};
 use crate::merging::{MergeSource, Merging, keep_undeliverable_commits};
 use crate::remote::{create_version_error, require_common_chain, require_same_version};
@@ -142,9 +143,11 @@ fn merge_mirror(
     policy: ConflictPolicy,
     refusals: &[Conflict],
 ) -> Result<()> {
-    let Exchange { update, connections, report, is_first_push, .. } = exchange;
-    require_common_chain(update.get_head(), mirror.branch.get_chain(), "the remote")?;
-    require_last_entry(update, mirror)?;
+    require_common_chain(exchange.update.get_head(), mirror.branch.get_chain(), "the remote")?;
+    require_last_entry(exchange.update, mirror)?;
+    report_missed_resolutions(exchange, &mirror.branch, pending)?;
+    let Exchange { update, connections, report, is_first_push, unpulled_resolution_count, .. } =
+        exchange;
     keep_undeliverable_commits(update, &mirror.branch, pending)?;
     let mut known_count = update.state.branch.progress.pushed_commit_count;
     let is_same_version = mirror.branch.get_version() == update.get_version();
@@ -171,6 +174,7 @@ fn merge_mirror(
         let unpushed_count = pending.iter().filter(|commit| commit.is_visible()).count() as u64;
         known_count += unpushed_count.saturating_sub(merged.merged_commit_count);
     }
+    known_count += std::mem::take(unpulled_resolution_count);
     report.pulled_commit_count += mirror.branch.get_commit_count().saturating_sub(known_count);
     Ok(())
 }

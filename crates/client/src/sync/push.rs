@@ -13,9 +13,11 @@ use super::batches::{PushPlan, push_batches};
 use super::claim::{push_claim, settle_outdated_claim, settle_pushes};
 use super::exchange::{Exchange, Interruption, StepResult};
 use super::other_remotes::select_upstream;
+use super::remote_resolution::create_push_policy;
 use super::remote_upgrade::{UpgradeMode, upgrade_remote};
 use super::round_trip::{FetchedMirror, PullTarget, ReceivedReply};
 use super::upstream::Attachment;
+use crate::ConflictPolicy;
 use crate::remote::{create_version_error, require_same_version};
 use crate::storage::Workspace;
 
@@ -50,11 +52,12 @@ pub(super) struct Refusal {
     pub fetched: Option<Box<FetchedMirror>>,
 }
 
-/// Delivers everything. With `should_pull`, the last request also asks for new entries.
+/// Delivers everything. With the `sync_policy` of a sync, the last request also asks for new entries, and
+/// lets the remote resolve conflicts.
 pub(super) fn push_commits(
     exchange: &mut Exchange,
     options: PushOptions,
-    should_pull: bool,
+    sync_policy: Option<ConflictPolicy>,
 ) -> StepResult<PushResult> {
     let attachment =
         if options.recovers_lost_commits { Attachment::Recover } else { Attachment::Push };
@@ -109,8 +112,11 @@ pub(super) fn push_commits(
         }
     }
     let (head, range) = (exchange.update.get_head(), exchange.update.get_pull_range([]));
-    let target = should_pull.then(|| PullTarget::new(exchange.update, range, false)).transpose()?;
-    let (tip, plan) = (head.get_tip(), PushPlan { target: target.as_ref(), ..PushPlan::default() });
+    let target = sync_policy.map(|_| PullTarget::new(exchange.update, range, false)).transpose()?;
+    let tip = head.get_tip();
+    let policy = sync_policy.and_then(|policy| create_push_policy(exchange.update, policy));
+    let policy = policy.as_ref().filter(|_| !pending.is_empty());
+    let plan = PushPlan { target: target.as_ref(), policy, ..PushPlan::default() };
     let ReceivedReply { reply, fetched } = push_batches(exchange, &pending, plan, &mut false)?;
 
     let remote_version = SchemaVersion(reply.chain.len() as u32);

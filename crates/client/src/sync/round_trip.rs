@@ -124,9 +124,10 @@ pub(super) fn make_round_trip(
     };
     // A lazy clone asks again, for the paths that the merge of its commits reads.
     let is_conflicted = matches!(reply.push_status, Some(PushStatus::Conflicted(_)));
-    let fetched = prepared.filter(|_| is_accepted(&reply) || is_conflicted).map(|(target, mirrors, pull)| {
-        target.receive_mirror(stores, &reply, || Ok(mirrors.complete_pull(pull, &reply)?))
-    });
+    let fetched =
+        prepared.filter(|_| is_accepted(&reply) || is_conflicted).map(|(target, mirrors, pull)| {
+            target.receive_mirror(stores, &reply, || Ok(mirrors.complete_pull(pull, &reply)?))
+        });
     Ok(ReceivedReply { reply, fetched })
 }
 

@@ -42,6 +42,7 @@ mod refused_choices;
 mod refused_upgrades;
 mod reinserted_parents;
 mod reinserts;
+mod remote_resolutions;
 mod remote_scripts;
 mod replaced_parents;
 mod resolution_actions;

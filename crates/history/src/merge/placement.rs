@@ -320,8 +320,7 @@ impl<'a> PositionAssigner<'a> {
 
     /// Returns the position after `entry`, if it is an entry of the branch's own log.
     fn find_entry_end(&self, entry: &EntryReference) -> Result<Option<u64>> {
-        let found = self.reader.branch.find_entry_end(self.reader.nodes, entry.index)?;
-        Ok(found.filter(|(reference, _)| reference == entry).map(|(_, end_position)| end_position))
+        self.reader.branch.find_position_after(self.reader.nodes, entry)
     }
 
     /// Returns the stamp of the commit with `id`, or else of its graft. A clone reads its log as far

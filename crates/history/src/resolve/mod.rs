@@ -12,6 +12,7 @@ mod dependents;
 mod duplicates;
 mod flatten;
 mod origins;
+mod plain;
 mod reconciliation;
 mod recovery;
 mod recovery_order;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use self::duplicates::Moves;
 pub use self::duplicates::compute_copy_identity;
 pub use self::origins::ConflictOrigin;
+pub use self::plain::PushPolicy;
 use self::restore::{Restore, list_amendments};
 pub use self::rounds::{ResolveOptions, ResolvedMerge};
 pub use self::separation::SeparationOptions;
@@ -84,6 +86,8 @@ pub struct ConflictedMerge<'a> {
     pub incoming_side: Side,
     /// The branch that they come from.
     pub incoming_branch: Option<&'a Branch>,
+    /// Without that branch, the position below which it has pulled every commit.
+    pub pulled_position: u64,
 }
 
 impl<'a> ConflictedMerge<'a> {
@@ -106,6 +110,7 @@ impl<'a> ConflictedMerge<'a> {
             merged: conflicted.branch.as_ref().unwrap_or(branch),
             incoming_side: Side::Ours,
             incoming_branch: None,
+            pulled_position: 0,
         }
     }
 

@@ -200,7 +200,7 @@ impl Sides<'_> {
 
 /// Returns the position after the last entry that the logs of both sides have, as far as they hold it.
 fn find_pulled_position(merge: &ConflictedMerge) -> Result<u64> {
-    let Some(incoming) = merge.incoming_branch else { return Ok(0) };
+    let Some(incoming) = merge.incoming_branch else { return Ok(merge.pulled_position) };
     let (nodes, branch) = (merge.history.get_nodes(), merge.branch);
     let (mut low, mut high, mut position) = (0, branch.tip.index.min(incoming.tip.index) + 1, 0);
     // That entry is usually near the end, and a lazy clone fetches each older one that is read.

@@ -2,7 +2,7 @@
 
 use super::{Timeline, TimelineReader};
 use crate::stamp::Stamp;
-use crate::{Branch, CommitKind, Entry, History, HistoryError, Result};
+use crate::{Branch, CommitKind, Entry, History, Result};
 
 /// The graft of a lost commit.
 pub(crate) struct RecoveryGraft {
@@ -49,27 +49,12 @@ impl TimelineReader<'_> {
                 }
             };
             let missing_id = match stamp.position < self.branch.end_position {
-                true => find_missing_id(&self.find_entry_at(stamp.position)?),
+                true => find_missing_id(&self.branch.find_entry_at(self.nodes, stamp.position)?),
                 false => incoming.and_then(find_missing_id),
             };
             let recovered = missing_id.map(|id| self.find_commit(&id, stamp.position));
             grafts.push(RecoveryGraft { recovered: recovered.transpose()?.flatten(), stamp });
         }
         Ok(grafts)
-    }
-
-    /// Returns the entry of the log that has the commit at `position`.
-    fn find_entry_at(&self, position: u64) -> Result<Entry> {
-        let mut first = self.branch.find_first_held_index(self.nodes)? - 1;
-        let mut last = self.branch.get_tip().index;
-        while first < last {
-            let middle = first.midpoint(last);
-            let end = self.branch.find_entry_end(self.nodes, middle)?;
-            match end.ok_or(HistoryError::EntryNotHeld(middle))?.1 <= position {
-                true => first = middle + 1,
-                false => last = middle,
-            }
-        }
-        self.branch.get_entry(self.nodes, first)
     }
 }

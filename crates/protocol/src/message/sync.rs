@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anabranch_base::define_hash_type;
 use anabranch_history::{
-    Branch, ClaimGuard, Commit, CommitId, Conflict, EntryReference, VersionInfo,
+    Branch, ClaimGuard, Commit, CommitId, Conflict, EntryReference, PushPolicy, VersionInfo,
 };
 use anabranch_migrate::MigrationFile;
 use anabranch_table::{ChainHash, SchemaVersion};
@@ -124,6 +124,10 @@ pub struct SyncRequest {
     pub root: Option<RootRequest>,
     /// Scripts for the leader to run, in place of `commits`.
     pub scripts: Option<Box<ScriptRequest>>,
+    /// If set, the leader resolves the plain conflicts of `commits` instead of refusing them.
+    pub policy: Option<Box<PushPolicy>>,
+    /// Whether an earlier request may have delivered some of `commits`, perhaps with a policy.
+    pub has_commits_in_doubt: bool,
 }
 
 impl SyncRequest {
@@ -194,6 +198,9 @@ pub struct SyncReply {
     pub root: Option<Box<Root>>,
     /// The answer to [`SyncRequest::scripts`], if the request had any.
     pub script_status: Option<ScriptStatus>,
+    /// If the push was accepted, the commits that a [`SyncRequest::policy`] has added for its commits, in
+    /// this request or an earlier one.
+    pub resolutions: Vec<Commit>,
 }
 
 /// What the remote did with a push.

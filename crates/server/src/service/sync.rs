@@ -25,6 +25,7 @@ use crate::metrics::Metrics;
 use crate::pipeline::{Pipeline, PushRequest, Round};
 use crate::push::PushScheduler;
 use crate::response::encode_reply;
+use crate::restrictions::require_author;
 use crate::scripts::ScriptCall;
 use crate::state::{BranchLog, Command, State};
 use crate::state_store::StateStore;
@@ -49,6 +50,8 @@ struct SyncScope {
     /// The log before the push and the IDs of its late commits, if it has any.
     earlier_log: Option<(Arc<BranchLog>, HashSet<CommitId>)>,
     script_status: Option<ScriptStatus>,
+    /// The accepted commits, if a policy may have resolved conflicts of them.
+    resolvable_commits: Vec<Commit>,
 }
 
 pub(crate) struct SyncHandler {
@@ -81,6 +84,8 @@ impl SyncHandler {
             receipt,
             root,
             scripts,
+            policy,
+            has_commits_in_doubt,
         } = request;
         self.cluster.get_node()?.check_receipt(&receipt)?;
         let mut scope = SyncScope {
@@ -91,6 +96,7 @@ impl SyncHandler {
             root,
             earlier_log: None,
             script_status: None,
+            resolvable_commits: Vec::new(),
         };
         if commits.is_empty() && scripts.is_none() {
             if let Some(report) = scope.pull.as_ref().and_then(|pull| pull.build) {
@@ -127,7 +133,11 @@ impl SyncHandler {
             return self.handle_scripts(&state, scope, &clone, call).await;
         }
         let token_id = Some(authorization.token.id);
-        let push = Push { commits, claim_guard, token_id, prepared: None };
+        let resolvable_commits =
+            (policy.is_some() || has_commits_in_doubt).then(|| commits.clone());
+        let policy = policy.filter(|it| require_author(&authorization.token, &it.author).is_ok());
+        let policy = policy.map(|policy| *policy);
+        let push = Push { commits, claim_guard, policy, token_id, prepared: None };
         let log = state.get_log(&scope.path)?;
         let late_ids = HashSet::from_iter(push.list_late_commits(&log.branch).map(Commit::id));
         let earlier_log = (!late_ids.is_empty()).then(|| (Arc::clone(log), late_ids));
@@ -136,7 +146,10 @@ impl SyncHandler {
             PushRequest { path, database_id, clone: sender, authorization, push, reservation };
         let status = self.scheduler.process_push(&state, request).await;
         let status = status.inspect_err(|_| self.record_request(&state, &scope, &clone, None))?;
-        scope.earlier_log = earlier_log.filter(|_| matches!(status, PushStatus::Accepted(_)));
+        if let PushStatus::Accepted(_) = status {
+            scope.earlier_log = earlier_log;
+            scope.resolvable_commits = resolvable_commits.unwrap_or_default();
+        }
         let refusal = self.record_push_status(&status, start_time);
         self.record_request(&state, &scope, &clone, refusal);
         self.last_seen.wait_for_registration(&scope.path.database, &clone).await;
@@ -262,7 +275,9 @@ impl SyncHandler {
         let entry_count =
             scope.pull.as_ref().map_or(0, |p| tip.index.saturating_sub(p.after.index));
         self.metrics.pulls.add(u64::from(scope.pull.is_some()));
-        let is_cheap = entry_count <= MAX_INLINE_ENTRY_COUNT && scope.earlier_log.is_none();
+        let is_cheap = entry_count <= MAX_INLINE_ENTRY_COUNT
+            && scope.resolvable_commits.len() as u64 <= MAX_INLINE_ENTRY_COUNT
+            && scope.earlier_log.is_none();
         let create_reply = move |handler: &Self| {
             let log = state.get_log(&scope.path)?;
             let staged = state.find_active_upgrade(&scope.path);
@@ -294,6 +309,11 @@ impl SyncHandler {
                 receipt: handler.cluster.get_node()?.create_receipt().unwrap_or_default(),
                 root,
                 script_status: scope.script_status,
+                resolutions: handler.storage.history.list_plain_resolutions(
+                    &log.branch,
+                    &log.index,
+                    &scope.resolvable_commits,
+                )?,
             }))
         };
         match is_cheap {

@@ -40,7 +40,7 @@ pub(super) fn merge_into_mirror(
         incoming: (Side::Ours, head),
         refusals,
         kind: CommitKind::Regular,
-        message: "Resolve conflicts with the remote".to_owned(),
+        message: Commit::RESOLUTION_MESSAGE.to_owned(),
         needs_commit: false,
     };
     let result = match merger.merge_stage(&stage)? {

@@ -13,7 +13,6 @@ use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, Tabl
 use itertools::{Itertools, izip};
 
 use super::require_side;
-use crate::merging::choice::is_cell_conflict;
 use crate::{Error, Result};
 
 /// What the statements do about one conflict.
@@ -101,7 +100,7 @@ impl<'a> StatementRuns<'a> {
         for conflict in conflicts.iter().filter(|conflict| !conflict.rows.is_empty()) {
             let has_action = children.contains(&conflict.rows[0]);
             let decision = match conflict.kind {
-                _ if is_cell_conflict(conflict) => self.decide_cells(conflict, has_action)?,
+                _ if conflict.is_between_cells() => self.decide_cells(conflict, has_action)?,
                 ConflictKind::Cell | ConflictKind::Existence => {
                     self.decide_key(&conflict.rows[0])?
                 }

@@ -1,0 +1,71 @@
+# Where the time of a sync goes
+
+## Question
+
+What does the default sync cost in the whole host fleet, and what makes its slowest 1% slow? One machine cannot answer that: 100 stores of
+60 million rows need 2 TB during a rollout, and their 100 rekeys would share one disk and 32 cores (`full-size-runs.md`).
+
+## Method
+
+Each run has three nodes with 8 cores and 100 hosts with 4 cores and 16 GiB, all separate virtual machines (AMD EPYC) with 24 GB of free disk. It uses TLS and default
+settings: `fleet host --rows 60000000 --clones 3400 --stores 100 --duration 560 --timing`, at 20,000 syncs an hour. `benchmarks/monitor.py` samples every machine, and
+`benchmarks/time_table.py` makes the tables. The traffic passes through tunnels that use the machines' cores, processor speeds differ by up to a factor of two, and
+the kernel evicts idle pages from its cache.
+
+The parts of a sync come from `--timing`. *Late start* is the time from when it was due until its clone was free. *Process* is what lies outside the command's
+timer: starting, forwarding and exiting. *Other* is what its main thread spends on disk reads and on waiting for other threads.
+
+**The limit.** A sync needs a process (P), a round trip to the leader and one to a follower (R), the follower's log sync and the host's (F). An echo between the same machines,
+once a second during the run, took 3.0 ms at the median, 7.7 ms at p90 and 17.7 ms at p99. Two independent draws from it add up to 7.0 ms at the median and **26 ms at p99**.
+With P = 2.1 ms and F = 1 ms from `rooflines.md`, the limit is about **11 ms at the median and 30 ms at p99**. So these machines cannot show a p99 of 25 ms. The echo includes
+the wake-up of two idle virtual processors, which busy machines partly avoid, and the hypervisor took 3% of the median host's time and 9% of a node's.
+
+## Before the speed work (12475e4d)
+
+One run. The copy of the store that one host started from lacked a segment, through a fault of my distribution script. Its 34 clones failed every `migrate` with the
+typed error `missing`, so the run never reached its final barrier, and **its history was not checked**. The latencies are from the 560 seconds before that barrier.
+
+| Requests | Count | Typical (p50) | p90 | Slowest 1% (p99) | Limit: p50, p99 |
+|---|---|---|---|---|---|
+| **All syncs** | 2,344 | **83 ms** | 213 ms | **25,358 ms** | 11, 30 ms |
+| Without a conflict | 2,065 | 76 ms | 182 ms | 492 ms | The same |
+| With a conflict | 215 | 131 ms | 258 ms | 435 ms | The same |
+| During the clone's own upgrade | 64 | 21 s | 51 s | 122 s | The same, if the version is built ahead |
+| A `migrate` that changes the version | 5,511 | 5.4 s | 94 s | 164 s | P + F |
+
+Another 776 syncs were refused for their version.
+
+| Phase, in seconds from the start | Half of the hosts | 90% | Last | Long tail |
+|---|---|---|---|---|
+| The three nodes have built the rekey, from 140 | 217 | | 227 | 10 |
+| A host's first clone has synced after the switch at 227 | 317 | 356 | 440 | 84 |
+| All its clones have synced at version 3, after random delays of up to 224 s | 497 | 503 | 504 | 1 |
+
+| Mean ms of a sync | Total | Late start | Process | Computing | Remote | Disk sync | Lock | Other | Remote waits | Disk syncs |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Fastest 90% | 86.9 | 0.3 | 8.1 | 15.7 | 21.4 | 9.2 | 0.2 | 32.0 | 2.2 | 3.3 |
+| Next 9% | 2,495 | 2,175 | 15.0 | 20.8 | 36.4 | 101.1 | 1.6 | 144.5 | 2.5 | 3.5 |
+| Slowest 1% | 47,676 | 47,598 | 12.1 | 8.9 | 32.1 | 11.8 | 5.8 | 6.8 | 2.1 | 2.9 |
+| Conflicts, fastest 90% | 131.1 | 0.3 | 8.6 | 34.4 | 38.7 | 12.4 | 0.0 | 36.7 | 4.0 | 6.0 |
+
+| Machines, % of the cores' time | Computing | Waiting for the disk | Stolen | Idle | Disk busy | Read; written, MB/s | Sent, MB/s |
+|---|---|---|---|---|---|---|---|
+| Median host, before the rollout (56 to 84 s) | 2 | 0 | 2 | 96 | 0 | 0.1; 0.5 | under 0.1 |
+| Median host, in its rekey (252 to 280 s) | 79 | 9 | 2 | 8 | 41 | 185; 243 | under 0.1 |
+| Busiest node, in its rekey (168 to 196 s) | 51 | 19 | 10 | 44 | 58 | 243; 343 | 0.6 |
+| Busiest node, before the rollout | 3 | 0 | 9 | 96 | 3 | 0.3; 0.7 | 0.4 |
+
+Each column is the median or the maximum by itself, so a line need not add up to 100.
+
+**Why the last ones were last.** All 24 of the slowest syncs waited for their own clone's rekey. It took 86 s on the median host, 123 s at 90% and 201 s on the last.
+Every host did the same work, 18 GB read and 22 GB written. The five slowest had 317 to 688 s of processor time stolen by the hypervisor, against 52 to 221 s on three median ones, so
+they were slower machines.
+
+**What follows.** The machines are idle, and a sync mostly waits, so the remedy is in the coordination:
+
+1. Build the version before the switch, which takes the rekey out of the sync.
+2. Keep a connection and a current mirror in a daemon. Applying 100 commits is most of *Computing* and *Other*, and the handshakes are half of *Remote*.
+3. Remove serial steps: the two further requests and three further disk syncs of a conflict, and two of the three disk syncs of a plain sync.
+
+**Wrong guesses.** I expected the disk sync to cost 1 ms, and it cost 3 ms. I expected the network to be a constant of 3 ms, and its own tail is above the target.
+The nodes also spent up to three minutes in collections that freed under 1%, after the import and after the switch.

@@ -166,6 +166,15 @@ impl Node {
         self.context.get_session().ok()?.get_leader_address()
     }
 
+    /// Waits while the leader is suspected or being replaced, for at most `election_timeout_max`.
+    /// Returns whether it has waited.
+    pub async fn wait_for_leader_change(&self) -> bool {
+        let Ok(session) = self.context.get_session() else { return false };
+        let limit = self.context.config.timeouts.election_timeout_max;
+        let change = session.failure_detector.wait_for_leader_change();
+        tokio::time::timeout(limit, change).await.unwrap_or(true)
+    }
+
     /// Returns a handle for the application's calls to the node at `address`.
     pub fn get_peer(&self, address: &str) -> Peer {
         self.context.links.get_peer(address)

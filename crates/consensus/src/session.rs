@@ -9,12 +9,15 @@ use futures_util::future::select_ok;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, LogIdOptionExt, ServerState};
 use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::applier::Applier;
 use crate::context::Context;
+use crate::failure_detector::FailureDetector;
 use crate::network::NetworkFactory;
 use crate::read_index::{self, ReadRequest};
 use crate::recovery::{self, Decision, NodeReport};
+use crate::round_trips::RoundTrips;
 use crate::storage::Log;
 use crate::supervisor::Interruption;
 use crate::types::{LeaderId, MemberRole, NodeId, Raft, RaftMetrics, is_sole_voter};
@@ -33,6 +36,8 @@ pub(crate) struct Session {
     pub membership_lock: tokio::sync::Mutex<()>,
     /// The last leader whose log was found to continue this node's history.
     pub admitted_leader: parking_lot::Mutex<Option<LeaderId>>,
+    pub failure_detector: FailureDetector,
+    pub round_trips: RoundTrips,
 }
 
 impl Session {
@@ -65,6 +70,8 @@ impl Session {
             purge_end_index,
             membership_lock: tokio::sync::Mutex::new(()),
             admitted_leader: parking_lot::Mutex::default(),
+            failure_detector: FailureDetector::default(),
+            round_trips: RoundTrips::default(),
         });
         Ok((session.clone(), async move { session.run_tasks(read_receiver).await }))
     }
@@ -79,6 +86,8 @@ impl Session {
             }
             interruption = self.monitor_isolation() => return interruption,
             () = async { while changes.changed().await.is_ok() {} } => {}
+            never = self.failure_detector.run(self) => match never {},
+            never = self.round_trips.measure_repeatedly(self) => match never {},
             () = self.compact_log() => {}
             () = recovery::copy_incarnations(self) => {}
             () = self.run_leader_duties() => {}
@@ -100,7 +109,7 @@ impl Session {
         self.read_metrics(RaftMetrics::clone)
     }
 
-    fn read_metrics<T>(&self, read: impl FnOnce(&RaftMetrics) -> T) -> T {
+    pub fn read_metrics<T>(&self, read: impl FnOnce(&RaftMetrics) -> T) -> T {
         read(&self.raft.metrics().borrow_watched())
     }
 
@@ -115,7 +124,7 @@ impl Session {
         })
     }
 
-    /// Returns the leader's address unless the leader has fallen silent. A client that has just
+    /// Returns the leader's address unless the leader has failed or fallen silent. A client that has just
     /// given up on a paused leader must not be sent back to it.
     pub fn get_leader_address(&self) -> Option<String> {
         if self.get_own_leader_id().is_some() {
@@ -124,9 +133,16 @@ impl Session {
         let timeout = self.context.config.timeouts.election_timeout_max;
         self.read_metrics(|metrics| {
             metrics.last_leader_contact.filter(|time| time.elapsed() < timeout)?;
-            let leader_id = metrics.current_leader.filter(|leader_id| *leader_id != metrics.id)?;
+            let leader_id = metrics.current_leader.filter(|leader_id| *leader_id != metrics.id);
+            let leader_id = leader_id.filter(|id| !self.failure_detector.has_failed(*id))?;
             Some(metrics.membership_config.get_node(&leader_id)?.address.clone())
         })
+    }
+
+    /// On a follower: returns when it last heard from its leader.
+    pub fn get_leader_contact_time(&self) -> Option<Instant> {
+        let age = self.read_metrics(|metrics| metrics.last_leader_contact)?.elapsed();
+        Instant::now().checked_sub(age)
     }
 
     /// On the leader: returns the last index that `node_id` has acknowledged.
@@ -267,6 +283,14 @@ impl Session {
             }
             if self.context.is_impaired.load(Ordering::Relaxed) {
                 self.transfer_leadership_to(&|report| !report.is_impaired).await;
+            }
+            let interval = self.context.config.timeouts.heartbeat_interval;
+            let faster_ids = self.round_trips.list_faster_voters(interval);
+            if !faster_ids.is_empty() {
+                self.transfer_leadership_to(&|report| {
+                    faster_ids.contains(&report.node_id) && !report.is_impaired
+                })
+                .await;
             }
             if let Err(error) = membership::reconcile_voters(self).await {
                 tracing::debug!(%error, "a membership change failed and will be retried");

@@ -36,6 +36,8 @@ pub(crate) enum Request {
     ForceRecovery { may_forward: bool },
     /// Returns the application's `Bytes`.
     Application(Bytes),
+    /// Returns a `PingReply`.
+    Ping,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +50,8 @@ pub(crate) enum RaftMessage {
     InstallCheckpoint { vote: Vote, checkpoint: Checkpoint },
     /// Returns a `TransferLeaderResponse`.
     TransferLeadership(TransferLeaderRequest<RaftTypes>),
+    /// A pre-vote to succeed the leader with this vote. Returns an `Option<Consent>`.
+    Succeed(Vote),
 }
 
 /// The serializable form of [`AppendResult`].

@@ -8,5 +8,5 @@ mod service;
 pub(crate) use client::NetworkFactory;
 pub use links::Peer;
 pub(crate) use links::{Links, TrafficClass};
-pub(crate) use messages::Request;
+pub(crate) use messages::{RaftMessage, Request};
 pub(crate) use service::NodeService;

@@ -23,7 +23,7 @@ use crate::summary::LogSummary;
 use crate::types::{LogId, NodeId, RaftTypes, get_dependent_payload};
 use crate::{
     ApplicationError, ConsensusError, MAX_PAYLOAD_LENGTH, Peer, StateMachine, membership, platform,
-    read_index, recovery,
+    read_index, recovery, round_trips, succession,
 };
 
 pub(crate) struct NodeService {
@@ -35,6 +35,7 @@ pub(crate) struct NodeService {
 
 /// An incoming connection from another node.
 pub(crate) struct Connection {
+    context: Arc<Context>,
     sender: Peer,
     /// Completes when the last append request that arrived has been passed to openraft.
     last_ticket: Mutex<Option<oneshot::Receiver<()>>>,
@@ -53,6 +54,14 @@ impl Connection {
     }
 }
 
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if let Ok(session) = self.context.get_session() {
+            session.failure_detector.report_disconnection(&session, self.sender.get_address());
+        }
+    }
+}
+
 impl Service for NodeService {
     type Session = Connection;
 
@@ -65,6 +74,7 @@ impl Service for NodeService {
             return Err(Refusal::new(ErrorCode::Unauthorized, message));
         }
         Ok(Connection {
+            context: self.context.clone(),
             sender: self.context.links.get_peer(address),
             last_ticket: Mutex::default(),
         })
@@ -144,6 +154,7 @@ impl NodeService {
             Request::ForceRecovery { may_forward } => {
                 recovery::force_recovery(context, may_forward).await.map(encode_success)
             }
+            Request::Ping => Ok(encode_success(round_trips::answer_ping(&*context.get_session()?))),
             Request::Application(request) => {
                 let application = context.application.clone();
                 let handler = move || application.handle_peer_call(request);
@@ -187,6 +198,9 @@ impl NodeService {
                 }
                 let snapshot = checkpoint.into_snapshot(summary);
                 encode_response(session.raft.install_full_snapshot(vote, snapshot).await)
+            }
+            RaftMessage::Succeed(vote) => {
+                Ok(encode_success(succession::answer_pre_vote(&session, vote).await))
             }
             RaftMessage::TransferLeadership(request) => {
                 encode_response(session.raft.handle_transfer_leader(request).await)

@@ -42,6 +42,8 @@ pub struct Network {
     pub boot_ids: BTreeMap<usize, u64>,
     pub listeners: BTreeMap<usize, (ProcessId, Arc<NodeService>)>,
     pub blocked_routes: BTreeSet<Route>,
+    /// The time that is added to each message from or to a machine.
+    pub delays: BTreeMap<usize, Duration>,
     changed: Arc<Notify>,
 }
 
@@ -62,6 +64,12 @@ pub fn parse_address(address: &str) -> usize {
 
 fn get_boot_id(index: usize) -> Option<u64> {
     NETWORK.with_borrow(|network| network.boot_ids.get(&index).copied())
+}
+
+fn get_delay((sender, receiver): Route) -> Duration {
+    NETWORK.with_borrow(|network| {
+        [sender, receiver].iter().filter_map(|index| network.delays.get(index)).sum()
+    })
 }
 
 async fn wait_until_open(route: Route) {
@@ -131,7 +139,8 @@ async fn forward_frames(
 ) {
     loop {
         let (arrival_time, frame) = sent.recv().await.unzip();
-        sleep_until(arrival_time.unwrap_or_else(|| Instant::now() + draw_latency())).await;
+        let arrival_time = arrival_time.unwrap_or_else(|| Instant::now() + draw_latency());
+        sleep_until(arrival_time + get_delay(route)).await;
         wait_until_open(route).await;
         if get_boot_id(route.0) != sender_boot_id {
             return std::future::pending().await;

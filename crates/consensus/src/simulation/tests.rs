@@ -19,6 +19,8 @@ use super::{REINTRODUCED_FAULT, ReintroducedFault};
 
 const DEFAULT_SEEDS: Range<u64> = 0..1000;
 const MAX_THREAD_COUNT: usize = 8;
+/// In each direction.
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(60);
 
 /// Returns the counts and the trace hash of `seed`, or the violation that it found.
 fn run_seed(seed: u64) -> Result<(EventCounts, u64), String> {
@@ -114,14 +116,19 @@ fn create_cluster(voter_count: usize) -> Rc<Cluster> {
     })
 }
 
-/// Returns the simulated time from `fault` of the leader until another node takes proposals.
-async fn measure_failover(fault: &str) -> Duration {
-    let cluster = create_cluster(3);
-    (0..3).for_each(|index| cluster.get_machine(index).start_process());
+async fn start_cluster(voter_count: usize) -> Rc<Cluster> {
+    let cluster = create_cluster(voter_count);
+    cluster.list_indexes().for_each(|index| cluster.get_machine(index).start_process());
     cluster.wait_until_recovered(async || {}).await;
+    cluster
+}
+
+/// Returns the simulated time from `fault` of the leader until another node takes proposals.
+async fn measure_failover(voter_count: usize, fault: &str) -> Duration {
+    let cluster = start_cluster(voter_count).await;
     let (leader, start_time) = (cluster.list_leaders()[0], Instant::now());
     let process = cluster.get_process(leader).unwrap();
-    let others: Vec<_> = (0..3).filter(|index| *index != leader).collect();
+    let others: Vec<_> = (0..voter_count).filter(|index| *index != leader).collect();
     let block_routes = |create_route: &dyn Fn(&usize) -> Route| {
         change_network(|network| network.blocked_routes.extend(others.iter().map(create_route)));
     };
@@ -131,6 +138,7 @@ async fn measure_failover(fault: &str) -> Duration {
         "paused" => executor::pause_process(process.id),
         "cannot receive" => block_routes(&|&other| (other, leader)),
         "cannot send" => block_routes(&|&other| (leader, other)),
+        "slow" => _ = change_network(|network| network.delays.insert(leader, SLOW_LINK_DELAY)),
         _ => drop(executor::spawn_task(process.id, async move { process.node.shutdown().await })),
     }
     let is_leading = |index: &usize| {
@@ -146,7 +154,7 @@ async fn measure_failover(fault: &str) -> Duration {
 fn failover_takes_less_than_a_second() {
     for fault in ["killed", "without power", "paused", "cannot receive", "cannot send", "shut down"]
     {
-        let run_trial = |seed| run_simulation(seed, measure_failover(fault)).0;
+        let run_trial = |seed| run_simulation(seed, measure_failover(3, fault)).0;
         let mut gaps: Vec<_> = (0..100).map(run_trial).collect();
         gaps.sort();
         println!("{fault}: median {:?}, p95 {:?}, maximum {:?}", gaps[50], gaps[95], gaps[99]);
@@ -156,6 +164,42 @@ fn failover_takes_less_than_a_second() {
             _ => Duration::from_secs(1),
         };
         assert!(gaps[95] < limit, "{fault}: p95 is {:?}, which exceeds {limit:?}", gaps[95]);
+    }
+}
+
+#[test]
+fn followers_replace_a_failed_or_slow_leader_before_the_election_timeout() {
+    // One in 35 simulated transfers and disk operations takes up to 40 ms, and an election has about 20.
+    let limits = [("killed", 150), ("without power", 500), ("paused", 500), ("slow", 5000)];
+    for ((fault, limit), voter_count) in limits.into_iter().flat_map(|it| [(it, 3), (it, 5)]) {
+        let run_trial = |seed| run_simulation(seed, measure_failover(voter_count, fault)).0;
+        let mut gaps: Vec<_> = (0..100).map(run_trial).collect();
+        gaps.sort();
+        let [median, p90, maximum] = [50, 90, 99].map(|index| gaps[index]);
+        println!("{fault}, {voter_count} voters: {median:?}, p90 {p90:?}, maximum {maximum:?}");
+        assert!(p90.as_millis() < limit, "{fault}: p90 is {p90:?}, which exceeds {limit} ms");
+    }
+}
+
+#[test]
+fn leader_stays_while_a_quorum_hears_it_and_no_voter_is_faster() {
+    let count_terms = async |fault: &str| {
+        let cluster = start_cluster(3).await;
+        let leader = cluster.list_leaders()[0];
+        let (term, follower) = (cluster.get_status(leader).term, (leader + 1) % 3);
+        change_network(|network| match fault {
+            "one follower loses the leader" => {
+                network.blocked_routes.extend([(leader, follower), (follower, leader)]);
+            }
+            "one follower is slow" => _ = network.delays.insert(follower, SLOW_LINK_DELAY),
+            _ => network.delays.extend((0..3).map(|index| (index, SLOW_LINK_DELAY / 3))),
+        });
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        cluster.get_status(leader).term - term
+    };
+    for fault in ["one follower loses the leader", "one follower is slow", "all links are slow"] {
+        let elections = (0..20).map(|seed| run_simulation(seed, count_terms(fault)).0);
+        assert_eq!(elections.sum::<u64>(), 0, "{fault}");
     }
 }
 

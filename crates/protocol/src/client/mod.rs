@@ -25,7 +25,7 @@ use crate::{
 
 /// The limit of one attempt on a node that keeps sending keepalives.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
-/// The pause after as many failed attempts as there are nodes.
+/// The pause before a call returns to a node that it has tried since its last pause.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(15);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A failover ends within this time. The pause grows only afterwards, by the excess divided by
@@ -196,12 +196,21 @@ impl RemoteClient {
         // A rejected connection ends the call only if no listed node answers.
         let mut untried_addresses = Vec::from_iter(self.url.get_addresses());
         let (mut rejection, mut has_answer) = (None, false);
+        let mut recently_failed_addresses = Vec::new();
         let error = loop {
-            attempt_count += 1;
             let relay = self.router.lock().find_relay(target);
             let relayed =
                 relay.as_ref().map(|_| Request::Relay(encoded.clone().into()).to_record());
             let address = relay.unwrap_or_else(|| self.router.lock().select_node(target));
+            if recently_failed_addresses.contains(&address) {
+                recently_failed_addresses.clear();
+                let elapsed = first_failure_time.map_or(Duration::ZERO, |time| time.elapsed());
+                let delay = compute_retry_delay(elapsed).mul_f64(rand::random_range(0.5..1.5));
+                let delay = delay.min(self.retry_timeout.saturating_sub(elapsed));
+                record_wait(WaitCause::Remote, || std::thread::sleep(delay));
+                continue;
+            }
+            attempt_count += 1;
             let message = relayed.as_ref().unwrap_or(&encoded);
             let timeout = self.compute_silence_timeout(first_failure_time);
             let response =
@@ -256,6 +265,7 @@ impl RemoteClient {
                 }
             };
             untried_addresses.retain(|listed| **listed != address);
+            recently_failed_addresses.push(address.clone());
             if let Some(error) = rejection.take_if(|_| untried_addresses.is_empty() && !has_answer)
             {
                 break error;
@@ -271,11 +281,6 @@ impl RemoteClient {
             if is_late || may_have_killed_node {
                 let message = format!("{} is unavailable; node {address}: {reason}", self.url);
                 break RemoteError::new(ErrorCode::Unavailable, message);
-            }
-            if attempt_count % self.url.get_addresses().len().max(2) == 0 {
-                let delay = compute_retry_delay(elapsed).mul_f64(rand::random_range(0.5..1.5));
-                let delay = delay.min(self.retry_timeout - elapsed);
-                record_wait(WaitCause::Remote, || std::thread::sleep(delay));
             }
         };
         Err(error.with_delivery(has_unanswered_attempt))

@@ -112,7 +112,7 @@ impl Service for ClientService {
         self.metrics.received_bytes.add(request.len() as u64);
         let response = tokio::select! {
             biased;
-            response = self.dispatch_request(*token_hash, request) => response,
+            response = self.dispatch_across_election(*token_hash, request) => response,
             error = self.disk_monitor.wait_until_hung() => Err(error),
         };
         let response = response.unwrap_or_else(|error| encode_failure(&self.record_failure(error)));
@@ -155,6 +155,20 @@ impl ClientService {
         }
         tracing::debug!(code = %failure.get_code(), %failure, "refused a request");
         failure
+    }
+
+    /// Holds a request for the leader while one is being elected, so that its client need not poll.
+    async fn dispatch_across_election(&self, token: TokenHash, encoded: Bytes) -> Result<Bytes> {
+        let mut may_wait = true;
+        loop {
+            let result = self.dispatch_request(token, encoded.clone()).await;
+            if !matches!(result, Err(ServerError::Failed(Failure::NotLeader { .. })))
+                || !std::mem::take(&mut may_wait)
+                || !self.cluster.get_node()?.wait_for_leader_change().await
+            {
+                return result;
+            }
+        }
     }
 
     async fn dispatch_request(&self, token: TokenHash, encoded: Bytes) -> Result<Bytes> {

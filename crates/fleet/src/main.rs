@@ -75,6 +75,8 @@ enum Command {
     Features(faults::features::FeatureOptions),
     /// Measure the gap in acknowledgements when the leader is killed, paused or cut off
     Failover(faults::failover::FailoverOptions),
+    /// Measure throughput beyond the capacity, and the recovery from an outage
+    Overload(simulation::overload::OverloadOptions),
     /// Time the import and the rekey of one clone, and kill and resume the rekey
     Rekey(rekey::RekeyOptions),
     /// Time single clones, commits, syncs, pulls and upgrades on an idle cluster
@@ -119,7 +121,7 @@ enum Command {
     Load(run::LoadOptions),
     /// Step 2: run this machine's share of the agents
     Host(run::HostOptions),
-    /// Beside step 2, on a separate machine: run the --simulated-clones
+    /// Beside step 2, on separate machines: run the --simulated-clones
     Simulate(run::SimulationOptions),
     /// Continue step 2 on a `--resumable` host that lost power before the end of its schedule
     Resume { output_directory: PathBuf },
@@ -166,6 +168,9 @@ fn run_command(arguments: Arguments) -> Result<bool> {
         }
         Some(Command::Failover(options)) => {
             return faults::failover::measure_failover(&options, &find_product()?);
+        }
+        Some(Command::Overload(options)) => {
+            simulation::overload::measure_overload(&options, &find_product()?)?
         }
         Some(Command::Rekey(options)) => {
             let report = rekey::run_rekey_benchmark(&options, &find_product()?)?;

@@ -89,7 +89,8 @@ pub fn run_benchmark(options: &RunOptions, product: &Product) -> Result<Report> 
             Some(cluster) => Endpoint::from_cluster(cluster)?,
             None => Endpoint::from_environment(&host.config.database_url)?,
         };
-        Simulation::create(workload, endpoint, directories.work.path())
+        ensure!(workload.simulator_count == 1, "several --simulators need `fleet simulate`");
+        Simulation::create(workload, 0, endpoint, directories.work.path())
     });
     let simulation = simulation.transpose()?;
     let mut restart_leader = |start_time| {
@@ -208,6 +209,9 @@ pub struct SimulationOptions {
     /// When the run starts on every host
     #[arg(long, value_name = "UNIX_SECONDS", requires = "output_directory")]
     start_time: u32,
+    /// This process's position among the --simulators, from 0
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    simulator_index: u32,
     #[command(flatten)]
     workload: Workload,
     #[command(flatten)]
@@ -215,14 +219,15 @@ pub struct SimulationOptions {
 }
 
 pub fn run_simulation(options: SimulationOptions) -> Result<()> {
-    let SimulationOptions { url, start_time, workload, directories } = options;
+    let SimulationOptions { url, start_time, simulator_index, workload, directories } = options;
     let (clone_count, progress) = (workload.simulated_clone_count, Progress::start());
     workload.validate()?;
     ensure!(clone_count > 0, "--simulated-clones must be at least 1");
     let (directories, endpoint) =
         (directories.create_directories()?, Endpoint::from_environment(&url)?);
-    let simulation = Simulation::create(&workload, endpoint, directories.work.path())?;
-    progress.print_message(format_args!("Created {clone_count} simulated clones"));
+    let simulation =
+        Simulation::create(&workload, simulator_index, endpoint, directories.work.path())?;
+    progress.print_message(format_args!("Created this share of {clone_count} simulated clones"));
     simulation.run(convert_start_time(start_time)?, &directories.output)
 }
 

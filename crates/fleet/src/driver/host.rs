@@ -302,8 +302,9 @@ impl Host {
         drop(self.fault_lock.lock());
         let outcome = clone.commit_edit(builder.build_host_completion(), None)?;
         ensure!(outcome.is_success(), "the host's last commit failed: {outcome:?}");
-        // The simulated clones count as one more host.
-        let host_count = self.config.host_count + u32::from(workload.simulated_clone_count > 0);
+        // Each simulator counts as one more host.
+        let simulator_count = workload.simulator_count.min(workload.simulated_clone_count);
+        let host_count = self.config.host_count + simulator_count;
         retry_until(deadline, RETRY_INTERVAL, || {
             sync_clone(&clone)?;
             let query = ["sql", "SELECT sum(finished_count) AS host_count FROM agents"];

@@ -16,9 +16,11 @@ use super::shim::ShimControl;
 use crate::cluster::Cluster;
 use crate::files::copy_directory;
 use crate::product::Product;
-use crate::time::{SECOND, sleep_for, sleep_until};
+use crate::time::{MILLISECOND, SECOND, sleep_for, sleep_until};
 
 const HEALING_TIMEOUT: u64 = 60 * SECOND;
+/// In each direction.
+const SLOW_LINK_DELAY: u64 = 60 * MILLISECOND;
 
 pub struct Injector {
     pub cluster: Cluster,
@@ -110,9 +112,11 @@ impl Injector {
             Fault::Kill(target) => nodes[target.get_node_index(leader)].is_running().into(),
             Fault::KillAll => nodes.iter_mut().any(|node| node.is_running()).into(),
             Fault::Pause(target) => nodes[target.get_node_index(leader)].is_paused().into(),
-            Fault::Isolate { .. } | Fault::Partition { .. } | Fault::DelayResponses => {
-                self.network.count_delayed_reads()
-            }
+            Fault::Isolate { .. }
+            | Fault::Partition { .. }
+            | Fault::DelayResponses
+            | Fault::SlowLinks(_)
+            | Fault::IsolateFromClients(_) => self.network.count_delayed_reads(),
             Fault::FullDisk(target) => {
                 controls[target.get_node_index(leader)].read_failed_write_count()?
             }
@@ -158,6 +162,13 @@ impl Injector {
             }
             Fault::DelayResponses => {
                 (0..node_count).for_each(|node| self.network.block_direction(node, clients));
+            }
+            Fault::SlowLinks(target) => {
+                self.network.delay_endpoint(target.get_node_index(leader), SLOW_LINK_DELAY);
+            }
+            Fault::IsolateFromClients(target) => {
+                self.network.block_direction(target.get_node_index(leader), clients);
+                self.network.block_direction(clients, target.get_node_index(leader));
             }
             Fault::KillAll => {
                 // No node may outlive the others while they are being reaped.

@@ -5,10 +5,10 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
@@ -16,6 +16,8 @@ use anyhow::Result;
 #[derive(Default)]
 struct Link {
     is_blocked: AtomicBool,
+    /// In microseconds.
+    delay: AtomicU64,
     delayed_read_count: AtomicU64,
 }
 
@@ -63,11 +65,21 @@ impl Network {
         self.links[source][destination].is_blocked.store(true, Ordering::SeqCst);
     }
 
-    pub fn unblock_all(&self) {
-        self.links.iter().flatten().for_each(|link| link.is_blocked.store(false, Ordering::SeqCst));
+    /// Adds `delay` microseconds to each direction between `endpoint` and another one.
+    pub fn delay_endpoint(&self, endpoint: usize, delay: u64) {
+        let links = self.links[endpoint].iter().chain(self.links.iter().map(|it| &it[endpoint]));
+        links.for_each(|link| link.delay.store(delay, Ordering::SeqCst));
     }
 
-    /// Returns how often a blocked direction has delayed bytes or the close of a connection.
+    /// Also ends all delays.
+    pub fn unblock_all(&self) {
+        for link in self.links.iter().flatten() {
+            link.is_blocked.store(false, Ordering::SeqCst);
+            link.delay.store(0, Ordering::SeqCst);
+        }
+    }
+
+    /// Returns how often a blocked or slow direction has delayed bytes or the close of a connection.
     pub fn count_delayed_reads(&self) -> u64 {
         self.links.iter().flatten().map(|link| link.delayed_read_count.load(Ordering::SeqCst)).sum()
     }
@@ -95,20 +107,48 @@ fn forward_connection(client: TcpStream, address: SocketAddr, links: [Arc<Link>;
 }
 
 fn forward_bytes(mut source: TcpStream, mut destination: TcpStream, link: &Link) {
-    let mut buffer = vec![0; 64 * 1024];
+    let (mut buffer, mut delay_queue) = (vec![0; 64 * 1024], None);
     loop {
         let length = source.read(&mut buffer).unwrap_or(0);
-        if link.is_blocked.load(Ordering::SeqCst) {
+        let delay = Duration::from_micros(link.delay.load(Ordering::SeqCst));
+        if link.is_blocked.load(Ordering::SeqCst) || !delay.is_zero() {
             link.delayed_read_count.fetch_add(1, Ordering::SeqCst);
         }
         while link.is_blocked.load(Ordering::SeqCst) {
             thread::sleep(Duration::from_millis(5));
         }
-        if length == 0 || destination.write_all(&buffer[..length]).is_err() {
-            let _ = destination.shutdown(Shutdown::Both);
+        if delay_queue.is_none() && !delay.is_zero() {
+            delay_queue = destination.try_clone().ok().map(start_delay_queue);
+        }
+        let is_open = match &delay_queue {
+            Some(queue) => queue.send((Instant::now() + delay, buffer[..length].to_vec())).is_ok(),
+            None => write_or_close(&mut destination, &buffer[..length]),
+        };
+        if length == 0 || !is_open {
             return;
         }
     }
+}
+
+/// Returns a queue whose bytes are written to `destination` at the given times.
+fn start_delay_queue(mut destination: TcpStream) -> mpsc::Sender<(Instant, Vec<u8>)> {
+    let (sender, receiver) = mpsc::channel::<(Instant, Vec<u8>)>();
+    thread::spawn(move || {
+        receiver.into_iter().all(|(arrival_time, bytes)| {
+            thread::sleep(arrival_time.saturating_duration_since(Instant::now()));
+            write_or_close(&mut destination, &bytes)
+        })
+    });
+    sender
+}
+
+/// Empty `bytes` close the connection. Returns whether it is still open.
+fn write_or_close(destination: &mut TcpStream, bytes: &[u8]) -> bool {
+    let is_open = !bytes.is_empty() && destination.write_all(bytes).is_ok();
+    if !is_open {
+        let _ = destination.shutdown(Shutdown::Both);
+    }
+    is_open
 }
 
 #[cfg(test)]

@@ -39,6 +39,10 @@ pub enum Fault {
     },
     /// Blocks responses to clients, which leaves their pushes in doubt.
     DelayResponses,
+    /// Adds 120 ms to each round trip of the target.
+    SlowLinks(Target),
+    /// Blocks both directions between the target and the clients.
+    IsolateFromClients(Target),
     KillAll,
     FullDisk(Target),
     ClientFullDisk,
@@ -91,6 +95,8 @@ impl Fault {
             Self::Isolate { .. } => "one-way isolation",
             Self::Partition { .. } => "partition",
             Self::DelayResponses => "delayed responses",
+            Self::SlowLinks(_) => "slow links",
+            Self::IsolateFromClients(_) => "isolation from clients",
             Self::KillAll => "kill of all nodes",
             Self::FullDisk(_) => "full disk of a node",
             Self::ClientFullDisk => "full disk of clients",

@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::Dataset;
@@ -47,15 +47,31 @@ pub struct SimulationRecords {
 }
 
 impl SimulationRecords {
-    pub fn write(&self, directory: &Path) -> Result<()> {
-        Ok(fs::write(directory.join("syncs").with_extension(EXTENSION), postcard::to_vec(self)?)?)
+    pub fn write(&self, directory: &Path, simulator_index: u32) -> Result<()> {
+        let path = directory.join(format!("syncs-{simulator_index}.{EXTENSION}"));
+        Ok(fs::write(path, postcard::to_vec(self)?)?)
     }
 
+    /// Returns the records of all simulators together.
     pub fn read(directories: &[PathBuf]) -> Result<Self> {
-        let path = list_files(directories, EXTENSION)?.pop();
-        let path = path.context("the directories lack the output of `fleet simulate`")?;
-        postcard::from_bytes(&fs::read(&path)?)
-            .with_context(|| format!("parsing {}", path.display()))
+        let read_file = |path: &PathBuf| -> Result<Self> {
+            postcard::from_bytes(&fs::read(path)?)
+                .with_context(|| format!("parsing {}", path.display()))
+        };
+        let paths = list_files(directories, EXTENSION)?;
+        let (first_path, other_paths) =
+            paths.split_first().context("the directories lack the output of `fleet simulate`")?;
+        let mut records = read_file(first_path)?;
+        let (count, expected) = (paths.len(), records.workload.simulator_count as usize);
+        ensure!(count == expected, "found the output of {count} simulators, expected {expected}");
+        for path in other_paths {
+            let Self { workload, start_time, error, syncs } = read_file(path)?;
+            let is_same_run = workload == records.workload && start_time == records.start_time;
+            ensure!(is_same_run, "{} has another workload or start time", path.display());
+            records.error = records.error.or(error);
+            records.syncs.extend(syncs);
+        }
+        Ok(records)
     }
 
     /// Appends the records that command-line agents would have written.

@@ -15,7 +15,10 @@ use parking_lot::Mutex;
 
 use super::report::PushTimes;
 use crate::cluster::Cluster;
-use crate::time::{get_time, sleep_until};
+use crate::time::{MILLISECOND, get_time, sleep_until};
+
+/// The least time between two requests of a store's long poll, as in the fetch daemon.
+const MIN_POLL_INTERVAL: u64 = 100 * MILLISECOND;
 
 /// A schema version with the hash of the migrations that lead to it.
 pub type ChainPosition = (SchemaVersion, ChainHash);
@@ -180,6 +183,7 @@ impl<'a> Clients<'a> {
                 Err(error) if error.get_code() == ErrorCode::Unavailable => {}
                 result => drop(result.context("a long poll failed")?),
             }
+            sleep_until(get_time() + MIN_POLL_INTERVAL)?;
         }
         Ok(())
     }

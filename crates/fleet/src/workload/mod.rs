@@ -55,6 +55,9 @@ pub struct Workload {
     /// Make the background agents this many simulated clones, which `fleet simulate` runs
     #[arg(long = "simulated-clones", value_name = "N", default_value_t = 0)]
     pub simulated_clone_count: u32,
+    /// Processes of `fleet simulate` that share the simulated clones
+    #[arg(long = "simulators", value_name = "N", default_value_t = 1)]
+    pub simulator_count: u32,
     /// The first part of --duration, which precedes the rollout
     #[arg(long = "steady", value_name = "SECONDS", default_value_t = 0)]
     pub steady_seconds: u64,
@@ -84,6 +87,11 @@ impl Workload {
             self.steady_seconds
         );
         ensure!(self.get_store_count() <= self.clone_count, "--stores must not exceed --clones");
+        let max_simulator_count = self.get_simulated_store_count().max(1);
+        ensure!(
+            (1..=max_simulator_count).contains(&(self.simulator_count as usize)),
+            "--simulators must be 1 to {max_simulator_count}: at least one store for each"
+        );
         let minimum = 60 * u64::from(self.get_agent_count()).max(2);
         ensure!(self.row_count >= minimum, "--rows must be at least {minimum}: one issue a clone");
         Ok(())
@@ -217,6 +225,7 @@ impl Workload {
             backlog: Some(0),
             background_commits_per_hour: None,
             simulated_clone_count: 0,
+            simulator_count: 1,
             steady_seconds: 0,
             has_fetch_daemons: true,
             starts_fetch_daemons: false,

@@ -10,7 +10,8 @@ use anabranch_protocol::{DEFAULT_BRANCH, RemoteClient, RemoteUrl};
 use parking_lot::Mutex;
 
 use crate::remote::{
-    RemoteBranch, create_identity, create_unknown_remote_error, open_client, read_leader_hint,
+    RemoteBranch, apply_relay_hint, create_identity, create_unknown_remote_error, open_client,
+    read_leader_hint,
 };
 use crate::requests::ScriptQueue;
 use crate::storage::{BranchState, CloneState, RemoteConfig, Stores, Upstream, Workspace};
@@ -115,7 +116,9 @@ impl ConnectionCache {
             None => {
                 let url: RemoteUrl = config.url.parse()?;
                 let hint = find_leader_hint(config, &url, stores);
-                open_client(url, &self.options, hint)?
+                let client = open_client(url, &self.options, hint)?;
+                stores.inspect(|stores| apply_relay_hint(stores, &client));
+                client
             }
         };
         clients.insert(config.url.clone(), Arc::clone(&client));

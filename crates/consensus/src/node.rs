@@ -264,6 +264,20 @@ impl Node {
         }
     }
 
+    /// Like [`Self::transfer_leadership`], but only to an unimpaired voter at `address`.
+    pub async fn transfer_leadership_to(&self, address: &str) {
+        if let Ok(session) = self.context.get_session()
+            && session.get_own_leader_id().is_some()
+        {
+            session
+                .transfer_leadership_to(&|report| {
+                    let member = report.membership.get_node(&report.node_id);
+                    member.is_some_and(|member| member.address == address) && !report.is_impaired
+                })
+                .await;
+        }
+    }
+
     /// Finishes the pending proposals, transfers the leadership, and stops the node. When it
     /// returns, the log is closed and nothing more is applied.
     pub async fn shutdown(&self) {

@@ -231,7 +231,7 @@ impl Session {
     }
 
     /// Like [`Self::transfer_leadership`], among the voters whose report `is_eligible`.
-    async fn transfer_leadership_to(&self, is_eligible: &(dyn Fn(&NodeReport) -> bool + Sync)) {
+    pub async fn transfer_leadership_to(&self, is_eligible: &(dyn Fn(&NodeReport) -> bool + Sync)) {
         let (membership, _) = self.log.get_memberships();
         let own_index = self.get_committed_index();
         let probes: Vec<_> = membership

@@ -9,7 +9,7 @@ mod error;
 mod message;
 mod url;
 
-pub use client::{ClientOptions, RemoteClient, Response, UpgradeGoal};
+pub use client::{ClientOptions, Relay, RemoteClient, Response, UpgradeGoal};
 pub use credentials::{Credentials, TokenHash, compute_token_hash, generate_token};
 pub use error::RemoteError;
 pub use message::*;

@@ -11,6 +11,7 @@ use anabranch_protocol::{Change, MAX_CHUNK_BATCH_LENGTH, Request};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::assembly::get_core_count;
 use crate::error::{Result, ServerError};
 
 /// A request of at most this length reserves nothing. The limits on connections and on pending
@@ -46,6 +47,7 @@ pub(crate) struct Admission {
     decoder: Arc<Semaphore>,
     long_reads: Arc<Semaphore>,
     migration_reads: Arc<Semaphore>,
+    downloads: Arc<Semaphore>,
 }
 
 impl Admission {
@@ -59,6 +61,7 @@ impl Admission {
             decoder: create_semaphore(1),
             long_reads: create_semaphore(MAX_LONG_READ_COUNT),
             migration_reads: create_semaphore(MAX_LONG_READ_COUNT),
+            downloads: create_semaphore(get_core_count().div_ceil(2).max(MAX_LONG_READ_COUNT)),
         }
     }
 
@@ -112,6 +115,11 @@ impl Admission {
     /// Waits for the turn to read a chunk or an entry that is too long for an ordinary page.
     pub async fn admit_long_read(&self) -> OwnedSemaphorePermit {
         acquire_permits(&self.long_reads, 1).await
+    }
+
+    /// Waits for the turn to read a page of a download. Downloads leave half of the processors to syncs.
+    pub async fn admit_download(&self) -> OwnedSemaphorePermit {
+        acquire_permits(&self.downloads, 1).await
     }
 
     /// Waits for the turn to read a page of migrations, which may have to be compiled.

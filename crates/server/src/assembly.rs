@@ -27,7 +27,7 @@ use crate::monitoring::MonitoringServer;
 use crate::peer_service::PeerService;
 use crate::pipeline::{JobQueue, Pipeline, PushMerger, RoundRunner};
 use crate::push::PushScheduler;
-use crate::relay::RelayTarget;
+use crate::relay::{RelayTarget, follow_relayed_pushes};
 use crate::roots::{RootBuilder, RootRetainer};
 use crate::scripts::ScriptRunner;
 use crate::service::{
@@ -214,6 +214,7 @@ impl Components {
             pipeline: self.pipeline.clone(),
             metrics: self.metrics.clone(),
             disk_monitor: self.disk_monitor.clone(),
+            push_count: self.relay_target.direct_push_count.clone(),
             admission,
             handlers,
         }
@@ -335,6 +336,7 @@ impl Components {
         };
         let collector = Arc::new(self.create_collector());
         tokio::spawn(self.backlog.clone().request_checkpoints(self.cluster.clone()));
+        tokio::spawn(follow_relayed_pushes(self.cluster.clone(), self.relay_target.clone()));
         tokio::spawn(self.last_seen.clone().replicate_periodically());
         tokio::spawn(self.root_retainer.clone().send_notices());
         tokio::spawn(self.root_retainer.clone().retain_roots());

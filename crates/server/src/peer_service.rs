@@ -83,8 +83,8 @@ impl PeerService {
                 }
                 Ok(encode_reply(&is_covered))
             }
-            PeerRequest::Relay { token, request } => {
-                Ok(encode_reply(&self.relay_target.handle_request(token, request)?))
+            PeerRequest::Relay { token, request, source } => {
+                Ok(encode_reply(&self.relay_target.handle_request(token, request, source)?))
             }
             PeerRequest::IsCheckpointBehind => Ok(encode_reply(&self.backlog.is_behind())),
             PeerRequest::GetNodeStatus => Ok(encode_reply(&self.reporter.get_node_status())),

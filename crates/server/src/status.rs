@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_consensus::{Role, Status};
+use anabranch_consensus::{MemberRole, MemberStatus, Role, Status};
 use anabranch_protocol::{
     BranchPath, BranchStatus, ClusterStatus, DatabaseStatus, NodeDamage, NodeRole, NodeStatus,
     UpgradeStatus,
@@ -48,6 +48,20 @@ impl StatusReporter {
             alarm,
             damage,
         }
+    }
+
+    /// Returns the members without asking them, so one that is down keeps its role.
+    pub fn list_members(&self) -> Result<Vec<(String, NodeRole)>> {
+        let Status { members, leader_address, .. } = self.cluster.get_node()?.get_status();
+        let describe = |member: MemberStatus| {
+            let role = match member.role {
+                _ if leader_address.as_ref() == Some(&member.address) => NodeRole::Leader,
+                MemberRole::Voter => NodeRole::Follower,
+                MemberRole::Replica => NodeRole::Learner,
+            };
+            (member.address, role)
+        };
+        Ok(members.into_iter().map(describe).collect())
     }
 
     pub fn get_database_status(&self, state: &State, name: &str) -> Result<DatabaseStatus> {

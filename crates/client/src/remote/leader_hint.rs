@@ -27,7 +27,12 @@ pub(super) fn write_leader_hint(stores: &Stores, client: &RemoteClient) -> Optio
 
 /// Returns `None` if there is no other clone to tell, or no node to choose.
 fn get_path(stores: &Stores, url: &RemoteUrl) -> Option<PathBuf> {
-    let name = format!("leader-{:.24}", format_hash(&compute_hash(&encode(url.get_addresses()))));
-    let is_useful = stores.private.is_some() && url.get_addresses().len() > 1;
-    is_useful.then(|| stores.shared.directory().join(name))
+    get_hint_path(stores, url, "leader").filter(|_| stores.private.is_some())
+}
+
+/// Returns `None` if there is no node to choose.
+pub(super) fn get_hint_path(stores: &Stores, url: &RemoteUrl, prefix: &str) -> Option<PathBuf> {
+    let addresses = Some(url.get_addresses()).filter(|addresses| addresses.len() > 1)?;
+    let name = format!("{prefix}-{:.24}", format_hash(&compute_hash(&encode(addresses))));
+    Some(stores.shared.directory().join(name))
 }

@@ -1,6 +1,7 @@
 //! The clone's remotes, and a connection to one branch of one of them.
 
 mod leader_hint;
+mod relay_hint;
 mod retired_versions;
 mod work_versions;
 
@@ -19,6 +20,8 @@ use anabranch_tree::TraversalStore;
 
 pub(crate) use self::leader_hint::read_leader_hint;
 use self::leader_hint::write_leader_hint;
+pub(crate) use self::relay_hint::apply_relay_hint;
+use self::relay_hint::write_relay_hint;
 pub(crate) use self::retired_versions::{
     fetch_first_live_version, find_oldest_written_version, require_live_version,
 };
@@ -135,6 +138,7 @@ impl RemoteBranch {
     /// Records what the connection has learned, to be saved with the next change of the clone.
     pub fn record_contact(&self, workspace: &mut Workspace) {
         write_leader_hint(&workspace.stores, &self.client);
+        write_relay_hint(&workspace.stores, &self.client);
         if let Some(config) = workspace.state.remotes.get_mut(&self.upstream.remote) {
             if self.has_url_of(config) {
                 config.database_id = self.database_id.or(config.database_id);

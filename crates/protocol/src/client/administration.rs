@@ -84,7 +84,7 @@ impl RemoteClient {
     /// [`RemoteClient::get_branch`].
     pub fn get_backup(&self) -> Result<BackupLease> {
         let request = Request::GetBackup { database: self.get_database()? };
-        let reply: BackupLease = self.call_any_node(&request)?;
+        let reply: BackupLease = self.call_background_node(&request)?;
         *self.download_lease.lock() = Some(reply.lease);
         Ok(reply)
     }

@@ -59,7 +59,9 @@ impl RemoteClient {
         while chunks.len() < hashes.len() {
             let remaining = &hashes[chunks.len()..];
             let hashes = remaining[..remaining.len().min(MAX_HASH_COUNT)].to_vec();
-            let packed: PackedChunks = self.call_any_node(&Request::GetChunks { hashes, lease })?;
+            let target = if lease.is_some() { Target::Background } else { Target::AnyNode };
+            let packed: PackedChunks =
+                self.call(&Request::GetChunks { hashes, lease }, target)?.reply;
             let received = packed.unpack(MAX_CHUNK_BATCH_LENGTH)?;
             let expected = remaining.iter().take(received.len().max(1));
             if !received.iter().map(Chunk::hash).eq(expected.copied()) {

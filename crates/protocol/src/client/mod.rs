@@ -17,6 +17,7 @@ use anabranch_transport::{BlockingConnection, ClientTls, ConnectOptions, Transpo
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
+pub use self::router::Relay;
 use self::router::{Router, Target};
 pub use self::sync::UpgradeGoal;
 use crate::{
@@ -138,6 +139,16 @@ impl RemoteClient {
         self.router.lock().get_leader()
     }
 
+    /// Returns the last route to a leader that this client could not reach itself.
+    pub fn get_relay(&self) -> Option<Relay> {
+        self.router.lock().get_relay()
+    }
+
+    /// Takes over the result of another client's [`Self::get_relay`], if the URL lists its node.
+    pub fn adopt_relay(&self, relay: Relay) {
+        self.router.lock().adopt_relay(relay);
+    }
+
     /// Returns the number of attempts sent so far.
     pub fn get_request_count(&self) -> u64 {
         self.request_count.load(Ordering::Relaxed)
@@ -167,6 +178,19 @@ impl RemoteClient {
 
     fn call_any_node<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
         Ok(self.call(request, Target::AnyNode)?.reply)
+    }
+
+    /// Returns the target of a subscription or of a new download.
+    fn prepare_background_target(&self) -> Result<Target> {
+        if self.router.lock().begin_role_refresh() {
+            let members: Vec<_> = self.call(&Request::ListMembers, Target::Background)?.reply;
+            self.router.lock().record_roles(&members);
+        }
+        Ok(Target::Background)
+    }
+
+    fn call_background_node<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
+        Ok(self.call(request, self.prepare_background_target()?)?.reply)
     }
 
     fn make_change<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
@@ -199,9 +223,13 @@ impl RemoteClient {
         let mut recently_failed_addresses = Vec::new();
         let error = loop {
             let relay = self.router.lock().find_relay(target);
-            let relayed =
-                relay.as_ref().map(|_| Request::Relay(encoded.clone().into()).to_record());
-            let address = relay.unwrap_or_else(|| self.router.lock().select_node(target));
+            let (address, relayed) = match relay {
+                Some(Relay { address, leader_address, .. }) => {
+                    let request = encoded.clone().into();
+                    (address, Some(Request::Relay { leader_address, request }.to_record()))
+                }
+                None => (self.router.lock().select_node(target), None),
+            };
             if recently_failed_addresses.contains(&address) {
                 recently_failed_addresses.clear();
                 let elapsed = first_failure_time.map_or(Duration::ZERO, |time| time.elapsed());

@@ -1,20 +1,29 @@
 //! Chooses the node for the next attempt of a call.
 //!
-//! A silent node costs a whole silence timeout, and its peers go on naming it as the leader until
-//! they elect another. It is therefore avoided for a while, even when a redirect names it. If they go on
-//! naming it, only this client cannot reach it, and one of them relays the requests.
+//! A silent node costs a whole silence timeout, so it is avoided for a while, even when a redirect names
+//! it. A follower stops naming a failed leader sooner than a client gives up on it. If it still names
+//! that leader, only this client cannot reach it, and the follower relays the requests.
 
-use std::time::{Duration, Instant};
+use std::hash::{BuildHasher, RandomState};
+use std::time::{Duration, Instant, SystemTime};
 
 use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeRole;
 
 const SILENT_NODE_DELAY: Duration = Duration::from_secs(1);
-/// A node stops naming a failed leader well within this time.
-const RELAY_DELAY: Duration = Duration::from_secs(1);
-/// The time after which the leader is tried directly again.
-const RELAY_DURATION: Duration = Duration::from_secs(30);
+/// A follower stops naming a leader that refuses connections well within this time.
+const RELAY_DELAY: Duration = Duration::from_millis(100);
+/// A relay is used for as long as the leader has been unreachable, within these bounds.
+const MIN_RELAY_DURATION: Duration = Duration::from_secs(2);
+const MAX_RELAY_DURATION: Duration = Duration::from_secs(300);
 /// Among this many nodes, a second connection costs a client more than its fetches cost the leader.
 const MAX_UNSPREAD_NODE_COUNT: usize = 3;
+/// How often the node for background requests is chosen again.
+const ROLE_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+/// For this long after a failure, a node is the last choice for background requests.
+const FAILED_NODE_DELAY: Duration = Duration::from_secs(30);
 
 /// The nodes that can answer a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,6 +32,21 @@ pub(super) enum Target {
     AnyNode,
     /// Any node, for the fetches of a lazy clone, which are too many for the leader alone.
     Reader,
+    /// Any node, for subscriptions and downloads: a replica, or else a follower.
+    Background,
+}
+
+/// A route to a leader that the client cannot reach itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relay {
+    /// The node that passes the requests on.
+    pub address: String,
+    /// The unreachable leader.
+    pub leader_address: String,
+    /// When a connection to that leader first failed.
+    failure_time: SystemTime,
+    /// When the leader is tried directly again.
+    expiry_time: SystemTime,
 }
 
 pub(super) struct Router {
@@ -31,13 +55,19 @@ pub(super) struct Router {
     current_index: usize,
     /// The index of the node that serves fetches, if that is not the one that serves other reads.
     reader_index: Option<usize>,
+    /// The same for background requests.
+    background_index: Option<usize>,
+    role_refresh_time: Option<Instant>,
+    /// Orders equally suitable nodes, differently for each client.
+    node_order: RandomState,
+    /// The time of the last failure of each listed node.
+    failure_times: Vec<Option<Instant>>,
     leader: Option<String>,
     /// Each silent node, with the time until which it is avoided.
     silent_nodes: Vec<(String, Instant)>,
     /// The last leader to which no connection worked, with the time of the first such failure.
-    unreachable_leader: Option<(String, Instant)>,
-    /// The node that relays requests to that leader, with the time until which it does.
-    relay: Option<(String, Instant)>,
+    unreachable_leader: Option<(String, SystemTime)>,
+    relay: Option<Relay>,
 }
 
 impl Router {
@@ -49,6 +79,10 @@ impl Router {
             addresses: addresses.to_vec(),
             reader_index: reader_index.filter(|_| addresses.len() > MAX_UNSPREAD_NODE_COUNT),
             current_index: leader_index.unwrap_or_else(|| rand::random_range(0..addresses.len())),
+            background_index: None,
+            role_refresh_time: None,
+            node_order: RandomState::new(),
+            failure_times: vec![None; addresses.len()],
             leader,
             silent_nodes: Vec::new(),
             unreachable_leader: None,
@@ -60,10 +94,27 @@ impl Router {
         self.leader.clone()
     }
 
-    /// Returns the node through which the next attempt must reach its `target`, if there is one.
-    pub fn find_relay(&mut self, target: Target) -> Option<String> {
-        self.relay.take_if(|(_, until)| Instant::now() >= *until);
-        self.relay.as_ref().filter(|_| target == Target::Leader).map(|(address, _)| address.clone())
+    pub fn get_relay(&self) -> Option<Relay> {
+        self.relay.clone()
+    }
+
+    /// Uses `relay` unless this router has a later one. Its node must be listed.
+    pub fn adopt_relay(&mut self, relay: Relay) {
+        let Some(index) = self.find_index(&relay.address) else { return };
+        if self.relay.as_ref().is_none_or(|own| own.expiry_time < relay.expiry_time) {
+            self.unreachable_leader = Some((relay.leader_address.clone(), relay.failure_time));
+            (self.current_index, self.relay) = (index, Some(relay));
+        }
+    }
+
+    /// Returns the relay through which the next attempt must reach its `target`, if there is one.
+    pub fn find_relay(&self, target: Target) -> Option<Relay> {
+        // The upper bound covers a wall clock that was set back.
+        let is_current = |relay: &&Relay| {
+            let remaining = relay.expiry_time.duration_since(SystemTime::now());
+            target == Target::Leader && remaining.is_ok_and(|time| time <= MAX_RELAY_DURATION)
+        };
+        self.relay.as_ref().filter(is_current).cloned()
     }
 
     pub fn select_node(&mut self, target: Target) -> String {
@@ -74,8 +125,12 @@ impl Router {
             return leader.clone();
         }
         let count = self.addresses.len();
-        let reader_index = self.reader_index.as_mut().filter(|_| target == Target::Reader);
-        let selected_index = reader_index.unwrap_or(&mut self.current_index);
+        let separate_index = match target {
+            Target::Reader => self.reader_index.as_mut(),
+            Target::Background => self.background_index.as_mut(),
+            Target::Leader | Target::AnyNode => None,
+        };
+        let selected_index = separate_index.unwrap_or(&mut self.current_index);
         let mut indexes = (0..count).map(|offset| (*selected_index + offset) % count);
         let usable_index = indexes.find(|&index| is_usable(&self.addresses[index]));
         *selected_index = usable_index.unwrap_or(*selected_index);
@@ -88,46 +143,93 @@ impl Router {
         *index = (*index + 1) % self.addresses.len();
     }
 
+    /// Returns whether the caller should fetch the argument of [`Self::record_roles`] now.
+    pub fn begin_role_refresh(&mut self) -> bool {
+        let is_due = self.addresses.len() > 1
+            && self.role_refresh_time.is_none_or(|time| time.elapsed() >= ROLE_REFRESH_INTERVAL);
+        if is_due {
+            self.role_refresh_time = Some(Instant::now());
+        }
+        is_due
+    }
+
+    /// Chooses the listed node for background requests. The same roles give the same choice.
+    pub fn record_roles(&mut self, members: &[(String, NodeRole)]) {
+        let get_rank = |&index: &usize| {
+            let role = members.iter().find(|(address, _)| *address == self.addresses[index]);
+            let role_rank = match role {
+                Some((_, NodeRole::Learner)) => 0,
+                Some((_, NodeRole::Leader)) => 2,
+                // The URL may name a node by another address than its peers do.
+                Some(_) | None => 1,
+            };
+            let has_failed =
+                self.failure_times[index].is_some_and(|time| time.elapsed() < FAILED_NODE_DELAY);
+            (has_failed, role_rank, self.node_order.hash_one(index))
+        };
+        self.background_index = (0..self.addresses.len()).min_by_key(get_rank);
+    }
+
     pub fn record_success(&mut self, address: &str, target: Target) {
         if target == Target::Leader {
             (self.leader, self.unreachable_leader) = (Some(address.to_owned()), None);
+            self.relay = None;
             // Reads then reuse the leader's connection, unless the URL lists only other nodes.
-            let index = self.addresses.iter().position(|listed| listed == address);
-            self.current_index = index.unwrap_or(self.current_index);
+            self.current_index = self.find_index(address).unwrap_or(self.current_index);
         }
     }
 
     pub fn record_redirect(&mut self, address: &str, leader: Option<String>) {
-        self.record_failure(address, false);
-        self.leader = leader.filter(|leader| leader != address);
-        if let Some((unreachable, since)) = &self.unreachable_leader
-            && self.leader.as_ref() == Some(unreachable)
-            && since.elapsed() >= RELAY_DELAY
+        self.leave_node(address);
+        self.leader = leader;
+        let now = SystemTime::now();
+        if let Some((leader_address, failure_time)) = self.unreachable_leader.clone()
+            && self.leader.as_ref() == Some(&leader_address)
+            && leader_address != address
+            && let Ok(elapsed) = now.duration_since(failure_time)
+            && elapsed >= RELAY_DELAY
         {
-            self.relay = Some((address.to_owned(), Instant::now() + RELAY_DURATION));
+            let expiry_time = now + elapsed.clamp(MIN_RELAY_DURATION, MAX_RELAY_DURATION);
+            let address = address.to_owned();
+            self.adopt_relay(Relay { address, leader_address, failure_time, expiry_time });
         }
     }
 
     /// Like [`Self::record_failure`], for a node that did not answer at all.
     pub fn record_connection_failure(&mut self, address: &str, is_silent: bool) {
         if self.leader.as_deref() == Some(address) {
+            // A silent attempt has already taken longer than the delay.
+            let failure_time = SystemTime::now() - RELAY_DELAY * u32::from(is_silent);
             self.unreachable_leader.take_if(|(known, _)| known != address);
-            self.unreachable_leader.get_or_insert((address.to_owned(), Instant::now()));
+            self.unreachable_leader.get_or_insert((address.to_owned(), failure_time));
         }
         self.record_failure(address, is_silent);
     }
 
     pub fn record_failure(&mut self, address: &str, is_silent: bool) {
-        self.leader.take_if(|leader| leader == address);
-        self.relay.take_if(|(relay, _)| relay == address);
-        for index in self.reader_index.iter_mut().chain([&mut self.current_index]) {
-            if self.addresses[*index] == address {
-                *index = (*index + 1) % self.addresses.len();
+        self.leave_node(address);
+        if let Some(index) = self.find_index(address) {
+            self.failure_times[index] = Some(Instant::now());
+            for selected in self.reader_index.iter_mut().chain(&mut self.background_index) {
+                *selected = (*selected + usize::from(*selected == index)) % self.addresses.len();
             }
         }
         if is_silent {
             self.silent_nodes.push((address.to_owned(), Instant::now() + SILENT_NODE_DELAY));
         }
+    }
+
+    /// Sends the next request for the leader to another node than `address`.
+    fn leave_node(&mut self, address: &str) {
+        self.leader.take_if(|leader| leader == address);
+        self.relay.take_if(|relay| relay.address == address);
+        if self.addresses[self.current_index] == address {
+            self.current_index = (self.current_index + 1) % self.addresses.len();
+        }
+    }
+
+    fn find_index(&self, address: &str) -> Option<usize> {
+        self.addresses.iter().position(|listed| listed == address)
     }
 }
 
@@ -157,14 +259,57 @@ mod tests {
     fn leader_that_only_its_peers_reach_is_called_through_one_of_them() {
         let mut router = create_router("a:1");
         router.record_connection_failure("a:1", true);
-        router.unreachable_leader.as_mut().unwrap().1 -= RELAY_DELAY;
         router.record_redirect("b:1", Some("c:1".into()));
         assert_eq!(router.find_relay(Target::Leader), None);
         router.record_redirect("b:1", Some("a:1".into()));
-        assert_eq!(router.find_relay(Target::Leader).as_deref(), Some("b:1"));
+        assert_eq!(router.find_relay(Target::Leader).unwrap().address, "b:1");
         assert_eq!(router.find_relay(Target::AnyNode), None);
         router.record_redirect("b:1", None);
         assert_eq!(router.find_relay(Target::Leader), None);
+    }
+
+    #[test]
+    fn relay_is_adopted_by_another_client_and_lasts_as_long_as_the_failure_has() {
+        let mut router = create_router("a:1");
+        router.record_connection_failure("a:1", true);
+        router.record_redirect("b:1", Some("a:1".into()));
+        let mut relay = router.get_relay().unwrap();
+        let mut other = create_router("a:1");
+        other.adopt_relay(Relay { address: "unlisted:1".into(), ..relay.clone() });
+        assert_eq!(other.get_relay(), None);
+        other.adopt_relay(relay.clone());
+        assert_eq!(other.find_relay(Target::Leader).as_ref(), Some(&relay));
+        assert_eq!(other.select_node(Target::AnyNode), "b:1");
+
+        let age = Duration::from_secs(100);
+        (relay.failure_time, relay.expiry_time) =
+            (relay.failure_time - age, relay.expiry_time - age);
+        let mut later = create_router("a:1");
+        later.adopt_relay(relay);
+        assert_eq!(later.find_relay(Target::Leader), None);
+        later.record_connection_failure("a:1", true);
+        later.record_redirect("b:1", Some("a:1".into()));
+        assert!(later.get_relay().unwrap().expiry_time > SystemTime::now() + age / 2);
+        later.record_success("a:1", Target::Leader);
+        assert_eq!(later.get_relay(), None);
+    }
+
+    #[test]
+    fn background_requests_prefer_replicas_and_then_followers() {
+        use NodeRole::{Follower, Leader, Learner};
+        let list_choices = |roles: [NodeRole; 3], failed_address: &str| {
+            let choose_node = |_| {
+                let mut router = create_router("a:1");
+                router.record_failure(failed_address, false);
+                let members = Vec::from_iter(router.addresses.iter().cloned().zip(roles));
+                router.record_roles(&members);
+                router.select_node(Target::Background)
+            };
+            Vec::from_iter(std::collections::BTreeSet::from_iter((0..100).map(choose_node)))
+        };
+        assert_eq!(list_choices([Leader, Follower, Follower], ""), ["b:1", "c:1"]);
+        assert_eq!(list_choices([Leader, Follower, Learner], ""), ["c:1"]);
+        assert_eq!(list_choices([Leader, Follower, Learner], "c:1"), ["b:1"]);
     }
 
     #[test]

@@ -51,7 +51,11 @@ impl RemoteClient {
         request: SyncRequest,
         source: &dyn ChunkStore,
     ) -> Result<Response<SyncReply>> {
-        let target = if request.is_write() { Target::Leader } else { Target::AnyNode };
+        let target = match &request.pull {
+            _ if request.is_write() => Target::Leader,
+            Some(pull) if pull.should_wait => self.prepare_background_target()?,
+            _ => Target::AnyNode,
+        };
         let trees = request.commits.iter().flat_map(|commit| commit.list_trees());
         let roots = trees.filter_map(|tree| tree.root_hash()).collect();
         let request = Request::Sync(self.create_path(branch)?, Box::new(request));
@@ -75,7 +79,7 @@ impl RemoteClient {
 
     /// Returns one page of the change feed of `branch`.
     pub fn read_feed(&self, branch: &str, request: FeedRequest) -> Result<FeedPage> {
-        self.call_any_node(&Request::ReadFeed(self.create_path(branch)?, Box::new(request)))
+        self.call_background_node(&Request::ReadFeed(self.create_path(branch)?, Box::new(request)))
     }
 
     /// Returns the branch at `version`, or at its newest version. Until the next such call, this
@@ -96,7 +100,7 @@ impl RemoteClient {
     ) -> Result<BranchLease> {
         let request =
             Request::GetBranch { path: self.create_path(branch)?, version, oldest_version };
-        let reply: BranchLease = self.call_any_node(&request)?;
+        let reply: BranchLease = self.call_background_node(&request)?;
         *self.download_lease.lock() = Some(reply.lease);
         Ok(reply)
     }

@@ -83,8 +83,9 @@ pub enum Request {
     GetFence { deleted_branch: Option<BranchPath> },
     /// Executes the change unless the fence is superseded.
     Change(Fence, Change),
-    /// Passes this encoded request to the leader, and responds with the leader's response.
-    Relay(Bytes),
+    /// Passes the encoded `request` to the leader if that is at `leader_address`, and responds with the
+    /// leader's response.
+    Relay { leader_address: String, request: Bytes },
     /// Replies with a [`Root`] of the branch, which must continue `history`.
     GetRoot { path: BranchPath, history: ExpectedHistory, request: RootRequest },
     /// Replies with [`PackedChunks`] for `queries`, whose subtrees belong to some of `roots`. The
@@ -97,6 +98,8 @@ pub enum Request {
     ReadFeed(BranchPath, Box<FeedRequest>),
     /// Replies with the [`Trace`] of `request`. Any branch of the database may have its entry.
     Trace { path: BranchPath, request: Box<TraceRequest> },
+    /// Replies with the address and the [`NodeRole`] of each member, as far as the node knows them.
+    ListMembers,
 }
 
 impl Request {
@@ -128,7 +131,8 @@ impl Request {
             | Self::ScanTimeline { .. }
             | Self::Trace { .. }
             | Self::ReadFeed(..)
-            | Self::Relay(_) => Role::Read,
+            | Self::ListMembers
+            | Self::Relay { .. } => Role::Read,
             Self::Sync(..)
             | Self::FindMissingChunks { .. }
             | Self::PutChunks { .. }

@@ -94,7 +94,8 @@ impl Request {
             | Self::GetClusterStatus
             | Self::GetNodeStatus
             | Self::GetFence { deleted_branch: None }
-            | Self::Relay(_) => Scope::Filtered,
+            | Self::ListMembers
+            | Self::Relay { .. } => Scope::Filtered,
             Self::ListTokens => Scope::Cluster,
             Self::Change(_, change) => change.get_scope(),
         }

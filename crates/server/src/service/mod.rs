@@ -1,7 +1,7 @@
 //! The handlers of clients' requests.
 //!
 //! Every request is authorized against the state after a read barrier, with four exceptions that
-//! use the applied state: the node's own status, which must work without a quorum, a relayed request,
+//! use the applied state: the node's own status and members, which must work without a quorum, a relayed request,
 //! which the leader authorizes again, a push, whose round checks for a later revocation, and a page of
 //! the feed, whose commits all precede any revocation that its state lacks.
 //! The restrictions of a token are checked before all of that, in `access`.
@@ -23,6 +23,7 @@ mod upgrade;
 mod upload;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
@@ -78,6 +79,8 @@ pub(crate) struct ClientService {
     pub admission: Arc<Admission>,
     pub metrics: Arc<Metrics>,
     pub disk_monitor: Arc<DiskMonitor>,
+    /// Counts the pushes that arrive through this instance.
+    pub push_count: Arc<AtomicU64>,
     pub handlers: Handlers,
 }
 
@@ -180,12 +183,18 @@ impl ClientService {
         let role = request.get_required_role();
         match request {
             Request::Sync(path, request) => {
+                // A client that may not write must not move the leadership.
+                let is_push = request.is_write() && record.role >= role;
+                self.push_count.fetch_add(u64::from(is_push), Ordering::Relaxed);
                 self.handlers.sync.handle_sync(token, path, *request, reservation).await
             }
             Request::ReadFeed(path, request) => {
                 self.handlers.feed.reply_with_page(token, path, *request).await
             }
-            Request::Relay(request) => relay_request(&self.cluster, token, request).await,
+            Request::Relay { leader_address, request } => {
+                relay_request(&self.cluster, token, leader_address, request).await
+            }
+            Request::ListMembers => Ok(encode_reply(&self.handlers.reporter.list_members()?)),
             Request::GetNodeStatus => {
                 let mut status = self.handlers.reporter.get_node_status();
                 filter_node_status(&record, &mut status);
@@ -219,7 +228,7 @@ impl ClientService {
             &self.handlers;
         let access = self.handlers.chunk_proofs.get_access(record);
         match request {
-            R::Sync(..) | R::ReadFeed(..) | R::Relay(_) | R::GetNodeStatus => {
+            R::Sync(..) | R::ReadFeed(..) | R::Relay { .. } | R::ListMembers | R::GetNodeStatus => {
                 unreachable!("dispatch_request handles these")
             }
             R::GetEntries { path, first, last } => {

@@ -10,7 +10,7 @@ use anabranch_history::{Branch, History};
 use anabranch_protocol::{
     BranchPath, EntryBlock, LeaseId, MAX_HASH_COUNT, Migrations, PullRequest, Pulled,
 };
-use anabranch_store::{ChunkHash, PackedChunks, StoreError};
+use anabranch_store::{BulkPriority, ChunkHash, PackedChunks, StoreError};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 use bytes::Bytes;
@@ -27,13 +27,20 @@ use crate::task::run_blocking;
 
 /// The uncompressed size at which a page of chunks ends. It also ends before a chunk of this size.
 const CHUNK_PAGE_BYTES: usize = 4 << 20;
+/// A request for fewer chunks takes less time than a sync.
+const MIN_DOWNLOAD_CHUNK_COUNT: usize = 64;
 /// The length of SQL text at which a page of migrations ends.
 const MIGRATION_PAGE_BYTES: usize = 4 << 20;
 /// Replaying one commit costs about as much as copying the chunks of this many rows.
 const COPIED_ROWS_PER_COMMIT: u64 = 50;
 
-pub(super) trait PageRequest: Send + 'static {
+pub(super) trait PageRequest: Send + Sync + 'static {
     type Page: Serialize;
+
+    /// Returns whether the page is one of many, and yields to syncs.
+    fn is_download(&self) -> bool {
+        false
+    }
 
     /// Returns `None` if the first item is long, or is not readable as it is.
     fn read_short_items(&self, reader: &PageReader) -> Result<Option<Self::Page>>;
@@ -64,8 +71,17 @@ impl PageReader {
         self: &Arc<Self>,
         request: impl PageRequest,
     ) -> Result<Bytes> {
+        let download_permit = match request.is_download() {
+            true => Some(self.admission.admit_download().await),
+            false => None,
+        };
         let read_short = move |reader: &Self| {
-            Ok((request.read_short_items(reader)?.map(|page| encode_reply(&page)), request))
+            let read = || request.read_short_items(reader).map(|it| it.map(|it| encode_reply(&it)));
+            let page = match download_permit {
+                Some(_permit) => BulkPriority::Low.run_thread(read),
+                None => read(),
+            };
+            Ok((page?, request))
         };
         let (page, request) = run_blocking(self, read_short).await?;
         if let Some(page) = page {
@@ -198,6 +214,10 @@ impl ChunkRequest {
 
 impl PageRequest for ChunkRequest {
     type Page = PackedChunks;
+
+    fn is_download(&self) -> bool {
+        self.hashes.len() >= MIN_DOWNLOAD_CHUNK_COUNT
+    }
 
     fn read_short_items(&self, reader: &PageReader) -> Result<Option<PackedChunks>> {
         let (disk, mut chunks, mut byte_count) = (reader.storage.get_disk(), Vec::new(), 0);

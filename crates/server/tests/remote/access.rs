@@ -45,7 +45,8 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
         R::ReadFeed(path(), Box::default()),
         R::GetClusterStatus,
         R::GetNodeStatus,
-        R::Relay(R::GetNodeStatus.to_record().into()),
+        R::ListMembers,
+        R::Relay { leader_address: address(), request: R::GetNodeStatus.to_record().into() },
         R::GetFence { deleted_branch: Some(path()) },
         R::GetRoot { path: path(), history: Default::default(), request: Default::default() },
         R::GetPaths {

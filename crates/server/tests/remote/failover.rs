@@ -120,6 +120,33 @@ fn node_that_rejects_the_connection_does_not_end_the_call() {
     }
 }
 
+/// Sends `request` to the node at index `leader` through the next node.
+fn relay_request(
+    cluster: &TestCluster,
+    leader: usize,
+    token: &str,
+    request: &[u8],
+) -> Option<ErrorCode> {
+    let leader_address = cluster.get_report().nodes[leader].address.clone();
+    let request = Request::Relay { leader_address, request: request.to_vec().into() }.to_record();
+    send(&mut connect(cluster, (leader + 1) % 3, token), &request).unwrap()
+}
+
+#[test]
+fn leader_hands_over_to_the_follower_that_relays_most_pushes() {
+    let cluster = TestCluster::start(3);
+    let (clone, token) = (create_tracker(&cluster), cluster.get_credentials().token);
+    let push =
+        create_sync(clone.create_request(&[clone.commit("INSERT INTO issues (id) VALUES (1)")]));
+    let leader = cluster.wait_until_serving();
+    wait_until("the follower leads", || {
+        (0..5).for_each(|_| _ = relay_request(&cluster, leader, &token, &push));
+        cluster.wait_until_serving() == (leader + 1) % 3
+    });
+    assert_eq!(relay_request(&cluster, leader, &token, &push), Some(ErrorCode::Unavailable));
+    assert_eq!(clone_tracker(&cluster).query_integer("SELECT count(*) FROM issues"), 1);
+}
+
 #[test]
 fn follower_relays_a_push_to_the_leader() {
     let cluster = TestCluster::start(3);
@@ -127,11 +154,7 @@ fn follower_relays_a_push_to_the_leader() {
     let push =
         create_sync(clone.create_request(&[clone.commit("INSERT INTO issues (id) VALUES (1)")]));
     let (reader, _) = clone.client.create_token(anabranch_protocol::Role::Read, "", None).unwrap();
-    let relay = |token: &str| {
-        let follower = (cluster.wait_until_serving() + 1) % 3;
-        let request = Request::Relay(push.clone().into()).to_record();
-        send(&mut connect(&cluster, follower, token), &request).unwrap()
-    };
+    let relay = |token: &str| relay_request(&cluster, cluster.wait_until_serving(), token, &push);
     wait_until("the leader refuses the token", || relay(&reader) == Some(ErrorCode::Unauthorized));
     wait_until("the leader accepts the push", || relay(&cluster.get_credentials().token).is_none());
     clone.pull();

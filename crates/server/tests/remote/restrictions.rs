@@ -39,7 +39,8 @@ fn select_requests(restrictions: TokenRestrictions, is_refused: bool) -> Vec<&'s
     let clone = create_tracker(&cluster);
     let mut connection = connect(&cluster, 0, &create_token(&cluster, restrictions));
     let mut requests = list_requests(&clone);
-    requests.push((Role::Read, Request::Relay(requests[0].1.to_record().into())));
+    let (leader_address, request) = (String::new(), requests[0].1.to_record().into());
+    requests.push((Role::Read, Request::Relay { leader_address, request }));
     requests.retain(|(_, request)| {
         let code = send(&mut connection, &request.to_record()).unwrap();
         (code == Some(ErrorCode::Unauthorized)) == is_refused
@@ -60,6 +61,7 @@ fn token_of_another_database_makes_only_the_requests_that_are_filtered() {
             "GetChunks",
             "GetClusterStatus",
             "GetNodeStatus",
+            "ListMembers",
             "PutChunks",
             "Relay"
         ]

@@ -63,7 +63,7 @@ pub use merge::{
 };
 pub use omitted_write::OmittedWrite;
 pub use operation::{INEXACT_OPERATION_INDEX, MAX_LINKED_COUNT, Operation};
-pub use push::{BatchOutcome, Push, PushResult};
+pub use push::{BatchOutcome, Preparation, Push, PushResult};
 pub use record::{BULK_ROW_COUNT, WRITE_OVERHEAD};
 pub use resolve::{ConflictOrigin, PushPolicy, Side, compute_copy_identity};
 pub use series::CommitSeries;

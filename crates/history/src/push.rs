@@ -4,12 +4,15 @@
 //! The whole batch is merged at once, which hashes each changed tree node once. Only if that fails
 //! are the pushes that may be to blame merged apart.
 
+mod preparation;
+
 use std::collections::HashSet;
 
 use anabranch_base::encode;
 use anabranch_table::RowId;
 use itertools::Itertools;
 
+pub use self::preparation::Preparation;
 use crate::{
     Branch, ClaimGuard, Commit, Conflict, Entry, History, HistoryError, MergeOutcome, MergeRequest,
     PreparedMerge, PushPolicy, Result, TableWrites, Upgrade, WriteIndex,
@@ -122,6 +125,29 @@ pub struct BatchOutcome {
     pub results: Vec<PushResult>,
 }
 
+impl BatchOutcome {
+    fn new(branch: &Branch, index: &WriteIndex, staged: Option<&Upgrade>) -> Self {
+        let (entries, results) = Default::default();
+        Self {
+            branch: branch.clone(),
+            index: index.clone(),
+            staged: staged.cloned(),
+            entries,
+            results,
+        }
+    }
+
+    fn add_merged(&mut self, merged: crate::Merged) -> PushResult {
+        self.index.add_layer(merged.records);
+        self.entries.push(merged.entry);
+        self.branch = merged.branch;
+        if let (Some(staged), Some(run)) = (&mut self.staged, merged.staged_run) {
+            staged.run = run;
+        }
+        PushResult::Accepted { entry_index: self.branch.tip.index }
+    }
+}
+
 impl History {
     /// Merges `pushes` into `branch`. A push that makes the `staged` migration fail is a conflict.
     pub fn merge_pushes(
@@ -132,13 +158,7 @@ impl History {
         staged: Option<&Upgrade>,
         time: i64,
     ) -> BatchOutcome {
-        let mut outcome = BatchOutcome {
-            branch: branch.clone(),
-            index: index.clone(),
-            staged: staged.cloned(),
-            entries: Vec::new(),
-            results: Vec::new(),
-        };
+        let mut outcome = BatchOutcome::new(branch, index, staged);
         let (prepared, unprepared): (Vec<_>, Vec<_>) =
             (0..pushes.len()).partition(|&push_index| pushes[push_index].prepared.is_some());
         // A claim is checked against the effects of all earlier commits, so it is merged alone.
@@ -188,21 +208,13 @@ impl History {
             time,
             is_prepared,
         ) {
-            Ok(MergeOutcome::Merged(merged)) => {
-                state.index.add_layer(merged.records);
-                state.entries.push(merged.entry);
-                state.branch = merged.branch;
-                if let (Some(staged), Some(run)) = (&mut state.staged, merged.staged_run) {
-                    staged.run = run;
-                }
+            Ok(MergeOutcome::Merged(merged)) => state.add_merged(*merged),
+            Ok(MergeOutcome::Unchanged) => {
+                PushResult::Accepted { entry_index: state.branch.tip.index }
             }
-            Ok(MergeOutcome::Unchanged) => {}
-            Ok(MergeOutcome::Conflicted(result)) => {
-                return PushResult::from_conflicts(result.conflicts);
-            }
-            Err(error) => return PushResult::Failed(error),
+            Ok(MergeOutcome::Conflicted(result)) => PushResult::from_conflicts(result.conflicts),
+            Err(error) => PushResult::Failed(error),
         }
-        PushResult::Accepted { entry_index: state.branch.tip.index }
     }
 
     fn merge_members(

@@ -26,7 +26,7 @@ use crate::metrics::Metrics;
 use crate::monitoring::MonitoringServer;
 use crate::peer_service::PeerService;
 use crate::pipeline::{JobQueue, Pipeline, PushMerger, RoundRunner};
-use crate::push::PushScheduler;
+use crate::push::{Preparer, PushScheduler};
 use crate::relay::{RelayTarget, follow_relayed_pushes};
 use crate::roots::{RootBuilder, RootRetainer};
 use crate::scripts::ScriptRunner;
@@ -186,12 +186,15 @@ impl Components {
         }
     }
 
-    pub fn create_round_runner(&self, queue: JobQueue) -> RoundRunner {
-        let merger = PushMerger {
+    fn create_merger(&self) -> Arc<PushMerger> {
+        Arc::new(PushMerger {
             backlog: self.backlog.clone(),
             merge_threads: self.merge_threads.clone(),
             metrics: self.metrics.clone(),
-        };
+        })
+    }
+
+    pub fn create_round_runner(&self, queue: JobQueue) -> RoundRunner {
         RoundRunner {
             cluster: self.cluster.clone(),
             storage: self.storage.clone(),
@@ -200,8 +203,8 @@ impl Components {
             builds: self.builds.clone(),
             runtime: Handle::current(),
             scripts: ScriptRunner::new(&self.storage.history).into(),
+            merger: self.create_merger(),
             queue,
-            merger,
         }
     }
 
@@ -224,13 +227,15 @@ impl Components {
         let commit_count = config.limits.tree_difference_commit_count;
         let pages =
             Arc::new(PageReader::new(self.storage.clone(), admission.clone(), commit_count));
-        let scheduler = PushScheduler::new(
-            self.cluster.clone(),
-            self.storage.clone(),
-            self.states.clone(),
-            self.backlog.clone(),
-            self.pipeline.clone(),
-        );
+        let scheduler = PushScheduler::new(Preparer {
+            cluster: self.cluster.clone(),
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+            backlog: self.backlog.clone(),
+            pipeline: self.pipeline.clone(),
+            merger: self.create_merger(),
+            limits: Default::default(),
+        });
         let feed = FeedHandler::new(self.storage.clone(), self.states.clone(), admission.clone());
         let lazy = Arc::new(LazyHandler {
             storage: self.storage.clone(),

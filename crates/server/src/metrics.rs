@@ -48,6 +48,15 @@ pub(crate) struct Metrics {
     pub accepted_pushes: Counter,
     pub conflicted_pushes: Counter,
     pub version_refused_pushes: Counter,
+    /// The work that the pipeline has counted in its merges, also in discarded ones.
+    pub merge_work: Counter,
+    pub deferred_pushes: Counter,
+    pub prepared_pushes: Counter,
+    pub long_preparations: Counter,
+    /// The chunks that proposals have carried.
+    pub carried_chunks: Counter,
+    /// The syncs of the store that the pipeline has waited for.
+    pub pipeline_syncs: Counter,
     pub pulls: Counter,
     pub unauthorized_requests: Counter,
     pub unavailable_requests: Counter,
@@ -109,6 +118,24 @@ impl Exposition {
             self.add_sample("pushes_total", &format!("{{verdict=\"{status}\"}}"), counter.get());
         }
         for (name, help, counter) in [
+            ("merge_work_total", "Work of the merge thread, in rows.", &metrics.merge_work),
+            (
+                "deferred_pushes_total",
+                "Pushes that left the merge thread.",
+                &metrics.deferred_pushes,
+            ),
+            (
+                "prepared_pushes_total",
+                "Pushes merged after a preparation.",
+                &metrics.prepared_pushes,
+            ),
+            (
+                "long_preparations_total",
+                "Preparations without a budget.",
+                &metrics.long_preparations,
+            ),
+            ("carried_chunks_total", "Chunks sent in Raft entries.", &metrics.carried_chunks),
+            ("merge_syncs_total", "Disk syncs of the merge thread.", &metrics.pipeline_syncs),
             ("pulls_total", "Pulls served.", &metrics.pulls),
             ("unauthorized_total", "Refused tokens.", &metrics.unauthorized_requests),
             ("unavailable_total", "Requests to be retried.", &metrics.unavailable_requests),

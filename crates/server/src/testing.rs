@@ -130,6 +130,13 @@ impl TestCluster {
         lock.try_read_owned().expect("a switch holds the lock")
     }
 
+    /// Keeps the node with `index` from preparing late and bulk pushes to `path` until the result is dropped.
+    pub fn block_preparations(&self, index: usize, path: &BranchPath) -> OwnedRwLockReadGuard<()> {
+        let state = self.get_node(index).components.states.get_applied();
+        let log = state.get_log(path).expect("the branch does not exist");
+        Arc::clone(&log.preparation_lock).try_read_owned().expect("a preparation holds the lock")
+    }
+
     /// Returns whether the node with `index` has a run of a pending upgrade.
     pub fn has_built_upgrades(&self, index: usize) -> bool {
         !self.get_node(index).components.builds.list_runs().is_empty()

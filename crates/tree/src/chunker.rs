@@ -12,6 +12,7 @@ use std::sync::Arc;
 use anabranch_store::{Chunk, ChunkHash};
 
 use crate::boundary::is_boundary;
+use crate::budget::BUILD_WORK;
 use crate::error::Result;
 use crate::node::{
     Children, FORMAT_VERSION, HEADER_LENGTH, Link, MAX_INLINE_VALUE_LENGTH, Node, check_lengths,
@@ -163,6 +164,7 @@ impl Chunker {
 
     /// Returns the unfinished node of `level` as a node, and empties it.
     fn take_node(&mut self, level: u8) -> Result<Node> {
+        self.nodes.add_work(BUILD_WORK)?;
         let open = &mut self.levels[usize::from(level)];
         let chunk = Chunk::new(&open.references, &open.payload);
         let mut children = Children::new();

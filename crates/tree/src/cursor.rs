@@ -315,6 +315,7 @@ impl Cursor {
             self.loaded_node_count += 1;
             depth += 1;
             self.set_frame(depth, child, is_clipped);
+            self.nodes.add_work(self.path[depth].remaining.len() as u64 / 4)?;
         }
     }
 

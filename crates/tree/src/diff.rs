@@ -4,6 +4,7 @@
 //! before both sequences has been compared. Equal first items are skipped without being read.
 //! Otherwise the larger one is expanded until both are leaf entries.
 
+mod chunks;
 mod fetch;
 
 use std::cmp::Ordering;
@@ -73,6 +74,7 @@ impl Side {
     fn expand_item(&mut self, nodes: &NodeStore) -> Result<()> {
         if let Some((node, index)) = self.peek() {
             let child = nodes.load_child(node, index, self.get_cache_policy())?;
+            nodes.add_work(child.len() as u64 / 32)?;
             self.skip_item();
             self.path.push((child, 0));
             self.loaded_node_count += 1;
@@ -163,6 +165,7 @@ impl Diff {
                 }
                 continue;
             }
+            nodes.add_work(2)?;
             let (before_key, before) = before.take_entry(nodes, order.is_le())?.unzip();
             let (after_key, after) = after.take_entry(nodes, order.is_ge())?.unzip();
             return Ok(after_key.or(before_key).map(|key| Difference { key, before, after }));

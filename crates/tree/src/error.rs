@@ -85,7 +85,7 @@ pub enum TreeError {
         /// The free space without which no task starts.
         reserve_bytes: u64,
     },
-    /// The cancellation flag of the bulk context was set.
+    /// The cancellation flag of the bulk context was set, or a work budget is exceeded.
     #[error("the operation was cancelled")]
     Cancelled,
 }

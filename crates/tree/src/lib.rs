@@ -9,6 +9,7 @@
 mod apply;
 mod batch;
 mod boundary;
+mod budget;
 mod buffered;
 mod builder;
 pub mod bulk;
@@ -29,6 +30,7 @@ mod validate;
 
 pub use apply::Edit;
 pub use batch::map_batch;
+pub use budget::WorkBudget;
 pub use buffered::BufferedTree;
 pub use builder::TreeBuilder;
 pub use bulk::BulkContext;

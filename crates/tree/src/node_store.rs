@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anabranch_base::Record;
-use anabranch_store::{Chunk, ChunkHash, ChunkStore};
+use anabranch_store::{Chunk, ChunkHash, ChunkStore, read_without_blocking};
 use bytes::Bytes;
 
 use crate::batch::map_batch;
+use crate::budget::{READ_WORK, WRITE_WORK, WorkBudget};
 use crate::cache::Cache;
 use crate::error::{Result, TreeError};
 use crate::fetch::PathFetcher;
@@ -69,6 +70,7 @@ pub struct NodeStore {
     is_write_through: bool,
     delta_scope: Option<DeltaScope>,
     fetcher: Option<Arc<dyn PathFetcher>>,
+    budget: Option<Arc<WorkBudget>>,
 }
 
 impl NodeStore {
@@ -84,9 +86,26 @@ impl NodeStore {
         Self::from_parts(chunks, Arc::new(caches))
     }
 
-    /// Returns a node store over `chunks` that shares this one's cache and its fetcher.
+    /// Returns a node store over `chunks` that shares this one's cache, fetcher and budget.
     pub fn with_chunk_store(&self, chunks: Arc<dyn ChunkStore>) -> Self {
-        Self::from_parts(chunks, self.cache.clone()).with_fetcher(self.fetcher.clone())
+        let (fetcher, budget) = (self.fetcher.clone(), self.budget.clone());
+        Self { fetcher, budget, ..Self::from_parts(chunks, self.cache.clone()) }
+    }
+
+    /// Returns a handle whose operations fail with [`TreeError::Cancelled`] once they exceed `budget`.
+    pub fn with_budget(&self, budget: &Arc<WorkBudget>) -> Self {
+        Self { budget: Some(Arc::clone(budget)), ..self.clone() }
+    }
+
+    /// Counts `work` against the budget, if there is one.
+    #[inline]
+    pub fn add_work(&self, work: u64) -> Result<()> {
+        self.budget.as_ref().map_or(Ok(()), |budget| budget.add_work(work))
+    }
+
+    /// Fails, before an operation that does not count as it runs, unless `work` remains in the budget.
+    pub(crate) fn require_work(&self, work: u64) -> Result<()> {
+        self.budget.as_ref().map_or(Ok(()), |budget| budget.require_work(work))
     }
 
     /// Returns this handle with the source of the nodes that its chunk store lacks.
@@ -103,7 +122,8 @@ impl NodeStore {
     fn from_parts(chunks: Arc<dyn ChunkStore>, cache: Arc<Caches>) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        Self { chunks, cache, id, is_write_through: false, delta_scope: None, fetcher: None }
+        let (delta_scope, fetcher, budget) = Default::default();
+        Self { chunks, cache, id, is_write_through: false, delta_scope, fetcher, budget }
     }
 
     /// Returns a handle for edits whose results supersede their inputs and will be persisted.
@@ -199,6 +219,7 @@ impl NodeStore {
         // Versions of a tree that are persisted together share nodes and deltas.
         remove_repeats(&mut nodes);
         remove_repeats(&mut delta_chunks);
+        self.require_work(nodes.len() as u64 * WRITE_WORK)?;
         let other_chunks = delta_chunks.iter().map(|it| it.chunk.clone()).chain(object).collect();
         if nodes.len() >= PARALLEL_NODE_COUNT {
             let batches: Vec<_> = nodes.chunks(NODES_PER_WRITE).collect();
@@ -239,10 +260,11 @@ impl NodeStore {
     fn load_link(&self, link: Link, policy: CachePolicy) -> Result<Arc<Node>> {
         let find_cached =
             || (policy != CachePolicy::Bypass).then(|| self.cache.nodes.get(&link.hash))?;
+        self.add_work(1)?;
         let node = match link.node.or_else(find_cached) {
             Some(node) => node,
             None => {
-                let chunk = self.chunks.get_chunk(&link.hash)?;
+                let chunk = self.read_chunk(&link.hash)?;
                 let node = Arc::new(Node::decode(chunk, Children::new())?);
                 if policy == CachePolicy::Insert {
                     self.cache.nodes.insert(node.clone());
@@ -254,6 +276,16 @@ impl NodeStore {
             return Err(node.create_error("its entry count differs from the one in its parent"));
         }
         Ok(node)
+    }
+
+    fn read_chunk(&self, hash: &ChunkHash) -> Result<Chunk> {
+        self.add_work(READ_WORK)?;
+        match self.budget.as_ref().filter(|budget| !budget.allows_disk_reads()) {
+            Some(budget) => {
+                read_without_blocking(|| self.chunks.find_chunk(hash)).ok_or_else(|| budget.stop())
+            }
+            None => Ok(self.chunks.get_chunk(hash)?),
+        }
     }
 
     /// Returns the root of the subtree at `link`.

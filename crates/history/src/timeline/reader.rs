@@ -114,6 +114,10 @@ impl<'a> TimelineReader<'a> {
     }
 
     fn visit_values(&self, lookup: Lookup, visit: RecordVisitor) -> Result<()> {
+        let visit: RecordVisitor = &mut |value| {
+            self.nodes.add_work(1)?;
+            visit(value)
+        };
         if lookup.first_position < self.branch.end_position {
             match &self.remote {
                 Some(remote) => {

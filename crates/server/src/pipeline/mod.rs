@@ -13,7 +13,9 @@ mod round;
 mod runner;
 
 pub(crate) use self::merge::PushMerger;
-pub(crate) use self::push::{PushOutcome, PushRequest, convert_result};
+pub(crate) use self::push::{
+    PreparationBasis, PushOutcome, PushRequest, Rehearsal, convert_result, get_basis,
+};
 pub(crate) use self::queue::{JobQueue, Pipeline};
 pub(crate) use self::round::{Reply, Round};
 pub(crate) use self::runner::RoundRunner;

@@ -1,6 +1,6 @@
 //! A push on its way through the pipeline, and the checks that precede its merge.
 
-use anabranch_history::{Branch, History, HistoryError, Push, PushResult};
+use anabranch_history::{Branch, History, HistoryError, PreparedMerge, Push, PushResult};
 use anabranch_protocol::{BranchPath, CloneIdentity, DatabaseId, PushStatus};
 use anabranch_tree::NodeStore;
 use tokio::sync::OwnedSemaphorePermit;
@@ -26,21 +26,37 @@ pub(crate) struct PushRequest {
 /// What the pipeline did with a push.
 pub(crate) enum PushOutcome {
     Decided(PushStatus),
-    /// Its merge has turned out to be expensive, and nothing was merged.
-    Unprepared(Box<PushRequest>),
+    /// Its batch needed the disk or too much work, and nothing was merged. It keeps its slot of the queue.
+    Deferred(Box<PushRequest>, OwnedSemaphorePermit),
 }
 
 /// The log and the staged upgrade that a push was prepared with.
 pub(crate) type PreparationBasis = (BranchLogId, Option<UpgradeId>);
 
+pub(crate) fn get_basis(state: &State, path: &BranchPath) -> Result<PreparationBasis> {
+    Ok((state.get_log(path)?.id, state.find_active_upgrade(path).map(|upgrade| upgrade.id)))
+}
+
+/// What merging a push on another thread has shown.
+pub(crate) struct Rehearsal {
+    pub work: u64,
+    /// Present if the push merged. The pipeline adopts it if the head has not changed.
+    pub result: Option<(Box<PreparedMerge>, PreparationBasis)>,
+}
+
 pub(super) struct PushJob {
     pub request: PushRequest,
-    pub basis: Option<PreparationBasis>,
+    pub rehearsal: Option<Rehearsal>,
     pub reply: Reply<PushOutcome>,
-    pub _permit: OwnedSemaphorePermit,
+    pub permit: OwnedSemaphorePermit,
 }
 
 impl PushRequest {
+    /// Returns whether a commit is stored as trees, which the client has uploaded.
+    pub fn is_bulk(&self) -> bool {
+        self.push.commits.iter().any(|commit| commit.list_trees().into_iter().next().is_some())
+    }
+
     /// Returns the status or the error that keeps this push from being merged into `state`.
     pub fn find_refusal(
         &self,

@@ -8,7 +8,7 @@ use anabranch_protocol::Failure;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::push::{PreparationBasis, PushJob, PushOutcome, PushRequest};
+use super::push::{PushJob, PushOutcome, PushRequest, Rehearsal};
 use super::round::{Reply, Round};
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
@@ -96,10 +96,10 @@ impl Pipeline {
     pub async fn submit_push(
         &self,
         request: PushRequest,
-        basis: Option<PreparationBasis>,
+        rehearsal: Option<Rehearsal>,
         permit: OwnedSemaphorePermit,
     ) -> Result<PushOutcome> {
-        let create_job = |reply| PushJob { request, basis, reply, _permit: permit };
+        let create_job = |reply| PushJob { request, rehearsal, reply, permit };
         self.submit_polled_job(|reply| Job::Push(create_job(reply).into())).await
     }
 

@@ -1,7 +1,7 @@
 //! The changes that are proposed together.
 
-use anabranch_history::History;
-use anabranch_protocol::Failure;
+use anabranch_history::{History, Upgrade};
+use anabranch_protocol::{BranchPath, Failure};
 use tokio::sync::oneshot;
 
 use crate::error::Result;
@@ -29,6 +29,11 @@ pub(crate) struct RoundMark {
 }
 
 impl Round<'_> {
+    /// Returns the upgrade that the pushes to `path` are checked against.
+    pub fn find_staged(&self, path: &BranchPath) -> Option<&Upgrade> {
+        self.staged.get(&self.state.find_active_upgrade(path)?.id)
+    }
+
     pub fn create_mark(&self) -> RoundMark {
         let (state, staged) = (self.state.clone(), self.staged.clone());
         RoundMark { state, staged, command_count: self.commands.len() }

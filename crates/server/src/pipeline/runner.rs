@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::merge::PushMerger;
 use super::queue::{Job, JobQueue};
-use super::round::{Completion, Round};
+use super::round::Round;
 use crate::builds::Builds;
 use crate::cluster_handle::{ClusterHandle, Node};
 use crate::scripts::ScriptRunner;
@@ -29,7 +29,7 @@ const LARGE_PROPOSAL_LENGTH: usize = 32 << 10;
 
 pub(crate) struct RoundRunner {
     pub queue: JobQueue,
-    pub merger: PushMerger,
+    pub merger: Arc<PushMerger>,
     pub scripts: Mutex<ScriptRunner>,
     pub cluster: Arc<ClusterHandle>,
     pub storage: Arc<Storage>,
@@ -65,8 +65,8 @@ impl RoundRunner {
     ) {
         let head = self.states.lock_head(leadership);
         let (history, (state, staged)) = (&self.storage.history, head.copy_head());
-        let completions: Vec<Completion> = vec![Box::new(|_| drop(permit))];
-        let mut round = Round { history, state, staged, commands: Vec::new(), completions };
+        let (commands, completions) = Default::default();
+        let mut round = Round { history, state, staged, commands, completions };
         if round.state.recovery_count != leadership.get_recovery_count() {
             mark_resumptions(&mut round, leadership.get_recovery_count());
         }
@@ -83,7 +83,11 @@ impl RoundRunner {
         }
         self.merger.merge_pushes(&mut round, pushes);
         self.scripts.lock().run_jobs(&self.merger, &mut round, scripts);
-        self.propose_round(node, leadership, head, round);
+        // A round that has deferred all its jobs has nothing to confirm.
+        if head.is_new() || !round.commands.is_empty() || !round.completions.is_empty() {
+            round.completions.insert(0, Box::new(|_| drop(permit)));
+            self.propose_round(node, leadership, head, round);
+        }
     }
 
     fn propose_round(
@@ -97,9 +101,14 @@ impl RoundRunner {
         let complete_jobs =
             |outcome| completions.into_iter().for_each(|complete| complete(&outcome));
         let proposal = Proposal { id: rand::random(), commands };
-        let has_dependencies = !proposal.list_dependencies().is_empty();
-        if has_dependencies && let Err(error) = self.storage.sync_chunks() {
-            return complete_jobs(Err(error.into()));
+        let dependencies = proposal.list_dependencies();
+        let has_dependencies = !dependencies.is_empty();
+        // The jobs have made their chunks durable, so this needs the disk only after a lease has expired.
+        if !self.storage.are_roots_durable(&dependencies) {
+            self.merger.metrics.pipeline_syncs.add(1);
+            if let Err(error) = self.storage.sync_chunks() {
+                return complete_jobs(Err(error.into()));
+            }
         }
         staged.retain(|id, _| state.list_active_upgrades().any(|(_, upgrade)| upgrade.id == *id));
         let payload = proposal.to_record();

@@ -1,161 +1,338 @@
-//! The path of expensive pushes: bulk commits, late commits that need recomputation, and commits whose
-//! merged rows make a CHECK constraint slow.
+//! The path of expensive pushes.
 //!
-//! Such a push is merged into the committed state on its own thread and its chunks are copied to
-//! the followers. That thread then catches up with the commits that were accepted meanwhile, so the
-//! pipeline only accounts for the last few. Late commits to the branch wait until it is done,
-//! because each would invalidate the preparation.
+//! A group of them is merged into the applied state on another thread, and the chunks of its trees are
+//! made durable on a quorum. That thread then catches up with the commits that were accepted meanwhile,
+//! so the pipeline only accounts for the last few. If even that exceeds the pipeline's budget, the group
+//! excludes more of its branch's pushes, until the pipeline finds the head unchanged.
 
 use std::sync::Arc;
 
-use anabranch_history::{Commit, Upgrade};
-use anabranch_protocol::{Failure, PushStatus};
-use anabranch_store::{ChunkHash, ChunkStore};
-use anabranch_tree::Tree;
-use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore};
+use anabranch_consensus::Leadership;
+use anabranch_history::{Commit, Preparation, Push};
+use anabranch_protocol::{BranchPath, Failure, PushStatus};
+use anabranch_store::ChunkHash;
+use anabranch_tree::{Tree, WorkBudget};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::backlog::CheckpointBacklog;
+use crate::clock::get_wall_time;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
 use crate::peer::CopyScope;
-use crate::pipeline::{Pipeline, PushOutcome, PushRequest, convert_result};
+use crate::pipeline::{
+    Pipeline, PreparationBasis, PushMerger, PushRequest, Reply, Round, convert_result, get_basis,
+};
 use crate::state::State;
 use crate::state_store::StateStore;
 use crate::storage::Storage;
 use crate::task::run_blocking;
 
-const MAX_WAITING_COUNT: usize = 256;
-const MAX_RUNNING_COUNT: usize = 4;
-/// A preparation that is at most this many commits behind costs the pipeline no more than a round.
-const MAX_LAG_COMMIT_COUNT: u64 = 256;
-/// The most preparations of one push, in case they cannot catch up.
+/// The most merges with a budget that run at once. They mostly wait for the disk.
+const MAX_SHORT_COUNT: usize = 32;
+/// The most merges without a budget that run at once.
+const MAX_LONG_COUNT: usize = 4;
+/// A preparation with at most this much work does not wait for the long ones of other branches.
+const MAX_SHORT_WORK: u64 = 256 << 10;
+/// A preparation that is at most this many commits behind is submitted.
+const MAX_LAG_COMMIT_COUNT: u64 = 16;
+/// The most passes before a submission. They also end when the lag stops shrinking.
 const MAX_PASS_COUNT: usize = 8;
+const MAX_SUBMISSION_COUNT: usize = 5;
 
-pub(super) struct PreparationLimits {
-    waiting: Semaphore,
-    running: Semaphore,
+/// The pushes to a branch that wait while a group is prepared and merged.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Exclusion {
+    None,
+    /// Late and bulk pushes, each of which would invalidate the preparation.
+    LatePushes,
+    /// Those, and all others during the last pass.
+    AllPushes,
+}
+
+pub(super) enum Decision {
+    Committed(PushStatus),
+    /// The status on the applied state. It holds if this leadership commits a later round.
+    Unconfirmed(PushStatus, Leadership),
+}
+
+pub(super) struct WaitingPush {
+    pub request: PushRequest,
+    pub reply: Reply<Decision>,
+    pub permit: OwnedSemaphorePermit,
+}
+
+/// Pushes that are merged as one entry. The lists have the same order.
+#[derive(Default)]
+struct Group {
+    requests: Vec<PushRequest>,
+    /// Taken from `requests`. The first has the preparation.
+    pushes: Vec<Push>,
+    /// Whether a pass has exceeded [`MAX_SHORT_WORK`].
+    is_long: bool,
+}
+
+/// The parts of a group's pushes that stay with its task.
+type Callers = Vec<(Reply<Decision>, OwnedSemaphorePermit)>;
+
+enum GroupOutcome {
+    Committed(PushStatus),
+    /// The status of the group's only push, on the applied state.
+    Unconfirmed(PushStatus),
+    /// These parts must be processed apart, in order.
+    Divided(Vec<Vec<usize>>),
+}
+
+pub(crate) struct PreparationLimits {
+    pub(super) short: Arc<Semaphore>,
+    long: Semaphore,
 }
 
 impl Default for PreparationLimits {
     fn default() -> Self {
-        let (waiting, running) =
-            (Semaphore::new(MAX_WAITING_COUNT), Semaphore::new(MAX_RUNNING_COUNT));
-        Self { waiting, running }
+        Self { short: Semaphore::new(MAX_SHORT_COUNT).into(), long: Semaphore::new(MAX_LONG_COUNT) }
     }
 }
 
-enum Preparation {
-    /// The push with its preparation, and the roots of the chunks that followers will need.
-    Ready(Box<PushRequest>, Vec<ChunkHash>),
-    Decided(PushStatus),
-}
-
-pub(super) struct Preparer {
+pub(crate) struct Preparer {
     pub cluster: Arc<ClusterHandle>,
     pub storage: Arc<Storage>,
     pub states: Arc<StateStore>,
     pub backlog: Arc<CheckpointBacklog>,
     pub pipeline: Arc<Pipeline>,
+    pub merger: Arc<PushMerger>,
     pub limits: PreparationLimits,
 }
 
 impl Preparer {
-    pub async fn process_push(
+    /// Replies to each of `pushes`, which all go to one branch.
+    pub(super) async fn process_pushes(
         self: Arc<Self>,
-        mut request: PushRequest,
-        branch_lock: Arc<RwLock<()>>,
-        permit: OwnedSemaphorePermit,
-    ) -> Result<PushStatus> {
-        let _waiting = self.limits.waiting.try_acquire().map_err(|_| {
-            Failure::Overloaded(format!("{MAX_WAITING_COUNT} large pushes are pending"))
-        })?;
-        // A second expensive push to the branch would invalidate the preparation of the first.
-        let _lock = branch_lock.write().await;
-        let _running = self.limits.running.acquire().await;
-        self.cluster.get_leadership()?;
-
-        // The first round of a leadership stages the upgrades that the preparation must pass.
-        if self.states.get_applied().find_active_upgrade(&request.path).is_some() {
-            self.pipeline.submit_admitted_change(None, |_| Ok(())).await?;
-        }
-        let _guard = self.storage.get_disk().begin_write()?;
-        let mut state = self.states.read_current().await?;
-        if let Some(status) = request.find_refusal(&state, &self.storage.history, &self.backlog)? {
-            return Ok(status);
-        }
-        let path = request.path.clone();
-        let get_basis = |state: &State| -> Result<_> {
-            Ok((state.get_log(&path)?.id, state.find_active_upgrade(&path).map(|it| it.id)))
-        };
-        let get_position =
-            |state: &State| -> Result<_> { Ok(state.get_log(&path)?.branch.get_end_position()) };
-        let basis = get_basis(&state)?;
-        let trees = request.push.commits.iter().flat_map(Commit::list_trees);
-        let mut uploaded = list_roots(trees.collect());
-        if !uploaded.is_empty() {
-            let roots = uploaded.clone();
-            run_blocking(&self.storage, move |storage| {
-                storage.adopt_upload(roots, CopyScope::NewChunks)
-            })
-            .await?;
-        }
-        for _ in 0..MAX_PASS_COUNT {
-            let position = get_position(&state)?;
-            let input = Arc::clone(&state);
-            let prepare =
-                run_blocking(&self, move |preparer| preparer.prepare_push(&input, request));
-            // Followers only store the upload. No entry names it before it has been validated.
-            let distribute =
-                self.cluster.distribute_chunks(std::mem::take(&mut uploaded), CopyScope::NewChunks);
-            let (preparation, distribution) = tokio::join!(prepare, distribute);
-            distribution?;
-            match preparation? {
-                Preparation::Decided(status) => return Ok(status),
-                Preparation::Ready(prepared, roots) => {
-                    request = *prepared;
-                    self.cluster.distribute_chunks(roots, CopyScope::NewChunks).await?;
+        pushes: Vec<WaitingPush>,
+        exclusion: Exclusion,
+    ) {
+        // A stack: the last part is processed first.
+        let mut parts = vec![pushes];
+        while let Some(pushes) = parts.pop() {
+            let (mut group, mut callers) = (Group::default(), Callers::new());
+            for WaitingPush { mut request, reply, permit } in pushes {
+                group.pushes.push(std::mem::take(&mut request.push));
+                group.requests.push(request);
+                callers.push((reply, permit));
+            }
+            let result = async {
+                let leadership = self.cluster.get_leadership()?;
+                Ok::<_, ServerError>((self.process_group(&mut group, exclusion).await?, leadership))
+            };
+            let reply_to_all = |callers: Callers, decide: &dyn Fn() -> Result<_, Failure>| {
+                callers.into_iter().for_each(|(reply, _)| drop(reply.send(decide())));
+            };
+            match result.await.map_err(Failure::from) {
+                Ok((GroupOutcome::Divided(indexes), _)) => {
+                    parts.extend(group.divide(callers, indexes).into_iter().rev());
                 }
+                Ok((GroupOutcome::Committed(status), _)) => {
+                    reply_to_all(callers, &|| Ok(Decision::Committed(status.clone())));
+                }
+                Ok((GroupOutcome::Unconfirmed(status), leadership)) => {
+                    reply_to_all(callers, &|| {
+                        Ok(Decision::Unconfirmed(status.clone(), leadership))
+                    });
+                }
+                Err(failure) => reply_to_all(callers, &|| Err(failure.clone())),
             }
-            state = self.states.get_successor(&state)?;
-            if get_basis(&state)? != basis
-                || get_position(&state)? <= position + MAX_LAG_COMMIT_COUNT
-            {
-                break;
-            }
-        }
-        match self.pipeline.submit_push(request, Some(basis), permit).await? {
-            PushOutcome::Decided(status) => Ok(status),
-            PushOutcome::Unprepared(_) => Err(ServerError::create_unavailable(
-                "the branch or its staged upgrade changed while the push was prepared",
-            )),
         }
     }
 
-    /// `state` is committed and newer than the request, so a status on it can be released at once.
-    /// An earlier preparation in `request` is brought up to `state`.
-    fn prepare_push(&self, state: &State, mut request: PushRequest) -> Result<Preparation> {
-        let log = state.get_log(&request.path)?;
-        let staged: Option<Upgrade> = state
-            .find_active_upgrade(&request.path)
-            .and_then(|upgrade| self.states.find_staged(upgrade.id));
-        let history = &self.storage.history;
-        let prepare =
-            || history.prepare_push(&log.branch, &log.index, &request.push, staged.as_ref());
-        // Running inside the global thread pool makes the merge divide small batches too.
-        match rayon::scope(|_| prepare()) {
-            Ok(prepared) => {
-                let roots = list_roots(prepared.list_trees());
-                self.storage.get_disk().sync()?;
-                request.push.prepared = Some(prepared);
-                Ok(Preparation::Ready(Box::new(request), roots))
+    /// After an error, `group` may be empty.
+    async fn process_group(
+        self: &Arc<Self>,
+        group: &mut Group,
+        mut exclusion: Exclusion,
+    ) -> Result<GroupOutcome> {
+        let path = group.requests[0].path.clone();
+        let mut uploaded =
+            list_roots(group.pushes.iter().flat_map(|it| &it.commits).flat_map(Commit::list_trees));
+        group.is_long = !uploaded.is_empty();
+        let (mut preparation_lock, mut write_guard) = (None, None);
+        for _ in 0..MAX_SUBMISSION_COUNT {
+            let log = Arc::clone(self.states.get_applied().get_log(&path)?);
+            let (branch_lock, switch_lock) =
+                (log.preparation_lock.clone(), log.switch_lock.clone());
+            drop(log);
+            if exclusion >= Exclusion::LatePushes && preparation_lock.is_none() {
+                preparation_lock = Some(branch_lock.write_owned().await);
             }
-            Err(result) => {
-                convert_result(history.get_nodes(), &log.branch, result).map(Preparation::Decided)
+            if write_guard.is_none() {
+                write_guard = Some(self.storage.get_disk().begin_write()?);
+            }
+            let mut basis = match self.catch_up(group, &path, &mut uploaded).await? {
+                Ok(basis) => basis,
+                Err(outcome) => return Ok(outcome),
+            };
+            let (_shared_lock, _exclusive_lock);
+            if exclusion == Exclusion::AllPushes {
+                _exclusive_lock = switch_lock.write().await;
+                basis = match self.catch_up(group, &path, &mut uploaded).await? {
+                    Ok(basis) => basis,
+                    Err(outcome) => return Ok(outcome),
+                };
+            } else {
+                _shared_lock = switch_lock.read().await;
+            }
+            let (merger, submitted) = (Arc::clone(&self.merger), std::mem::take(group));
+            let merge = move |round: &mut Round| {
+                let Group { requests, pushes, .. } = &submitted;
+                Ok((merger.merge_prepared(round, requests, pushes, basis)?, submitted))
+            };
+            let status;
+            (status, *group) = self.pipeline.submit_admitted_change(None, merge).await?;
+            if let Some(status) = status {
+                self.merger.metrics.prepared_pushes.add(group.pushes.len() as u64);
+                return Ok(GroupOutcome::Committed(status));
+            }
+            exclusion = match exclusion {
+                Exclusion::None => Exclusion::LatePushes,
+                _ => Exclusion::AllPushes,
+            };
+        }
+        Err(ServerError::create_unavailable("the branch kept changing while the push was prepared"))
+    }
+
+    /// Prepares `group` on the applied state until it is only a few commits behind, and returns the
+    /// basis of that preparation. The first pass also takes and distributes the roots in `uploaded`.
+    async fn catch_up(
+        self: &Arc<Self>,
+        group: &mut Group,
+        path: &BranchPath,
+        uploaded: &mut Vec<ChunkHash>,
+    ) -> Result<Result<PreparationBasis, GroupOutcome>> {
+        let (mut state, mut previous_lag) = (self.states.get_applied(), u64::MAX);
+        let get_position =
+            |state: &State| -> Result<_> { Ok(state.get_log(path)?.branch.get_end_position()) };
+        for pass_count in 1.. {
+            if let Some(outcome) = self.find_refusal(group, &state)? {
+                return Ok(Err(outcome));
+            }
+            if !uploaded.is_empty() {
+                let roots = uploaded.clone();
+                let adopt = move |it: &Storage| it.adopt_upload(roots, CopyScope::NewChunks);
+                run_blocking(&self.storage, adopt).await?;
+            }
+            // Followers only store the upload. No entry names it before it has been validated.
+            let distribute =
+                self.cluster.distribute_chunks(std::mem::take(uploaded), CopyScope::NewChunks);
+            let (preparation, distribution) =
+                tokio::join!(self.run_pass(group, &state), distribute);
+            distribution?;
+            match preparation? {
+                Preparation::Ready(prepared) => {
+                    let roots = list_roots(prepared.list_trees());
+                    group.pushes[0].prepared = Some(*prepared);
+                    self.store_roots(roots).await?;
+                }
+                Preparation::Divided(parts) => return Ok(Err(GroupOutcome::Divided(parts))),
+                Preparation::Decided(result) => {
+                    let branch = &state.get_log(path)?.branch;
+                    let status = convert_result(self.storage.get_nodes(), branch, result)?;
+                    return Ok(Err(GroupOutcome::Unconfirmed(status)));
+                }
+            }
+            let (basis, position) = (get_basis(&state, path)?, get_position(&state)?);
+            state = self.states.get_successor(&state)?;
+            let lag = get_position(&state)?.saturating_sub(position);
+            if get_basis(&state, path)? != basis {
+                group.pushes[0].prepared = None;
+            } else if lag <= MAX_LAG_COMMIT_COUNT
+                || lag >= previous_lag
+                || pass_count >= MAX_PASS_COUNT
+            {
+                return Ok(Ok(basis));
+            }
+            previous_lag = lag;
+        }
+        unreachable!("the passes are unbounded")
+    }
+
+    /// Returns the outcome of `group` if `state` refuses one of its pushes unmerged.
+    fn find_refusal(&self, group: &Group, state: &State) -> Result<Option<GroupOutcome>> {
+        let find_refusal = |request: &PushRequest| {
+            request.find_refusal(state, &self.storage.history, &self.backlog)
+        };
+        if let [request] = &group.requests[..] {
+            return Ok(find_refusal(request)?.map(GroupOutcome::Unconfirmed));
+        }
+        let (admitted, refused): (Vec<_>, Vec<_>) = (0..group.requests.len())
+            .partition(|&index| matches!(find_refusal(&group.requests[index]), Ok(None)));
+        let parts = refused.iter().map(|&index| vec![index]).chain([admitted]);
+        Ok((!refused.is_empty()).then(|| GroupOutcome::Divided(parts.collect())))
+    }
+
+    /// Merges `group` into `state`, first as a short merge unless that is known to fail.
+    async fn run_pass(
+        self: &Arc<Self>,
+        group: &mut Group,
+        state: &Arc<State>,
+    ) -> Result<Preparation> {
+        loop {
+            let limit = if group.is_long { &self.limits.long } else { &self.limits.short };
+            let _permit = limit.acquire().await;
+            let (input, state) = (std::mem::take(group), Arc::clone(state));
+            let prepare = move |it: &Self| Ok((it.prepare_group(&input, &state)?, input));
+            let preparation;
+            (preparation, *group) = run_blocking(self, prepare).await?;
+            match preparation {
+                Some(preparation) => return Ok(preparation),
+                None => group.is_long = true,
             }
         }
+    }
+
+    /// Returns `None` if a short merge exceeds its budget.
+    fn prepare_group(&self, group: &Group, state: &State) -> Result<Option<Preparation>> {
+        let path = &group.requests[0].path;
+        let log = state.get_log(path)?;
+        let staged = state.find_active_upgrade(path).and_then(|it| self.states.find_staged(it.id));
+        let time = get_wall_time().as_micros() as i64;
+        let prepare = |history: &anabranch_history::History| {
+            history.prepare_pushes((&log.branch, &log.index), &group.pushes, staged.as_ref(), time)
+        };
+        if group.is_long {
+            self.merger.metrics.long_preparations.add(1);
+            // Running inside the global thread pool makes the merge divide small batches too.
+            return Ok(Some(rayon::scope(|_| prepare(&self.storage.history))));
+        }
+        let budget = Arc::new(WorkBudget::new(MAX_SHORT_WORK));
+        let nodes = self.storage.get_nodes().with_budget(&budget);
+        let preparation = prepare(&self.storage.history.with_nodes(&nodes));
+        Ok((!budget.is_exceeded()).then_some(preparation))
+    }
+
+    /// Makes the written chunks under `roots` durable on this node and on a quorum.
+    async fn store_roots(&self, roots: Vec<ChunkHash>) -> Result<()> {
+        if roots.is_empty() {
+            return Ok(());
+        }
+        let own_roots = roots.clone();
+        let sync = run_blocking(&self.storage, move |storage| storage.sync_roots(own_roots));
+        let (sync, distribution) =
+            tokio::join!(sync, self.cluster.distribute_chunks(roots, CopyScope::NewChunks));
+        sync.and(distribution)
     }
 }
 
-fn list_roots(trees: Vec<Tree>) -> Vec<ChunkHash> {
-    trees.iter().filter_map(Tree::root_hash).collect()
+impl Group {
+    /// Returns the non-empty ones of the `parts`, each of which lists indexes of pushes.
+    fn divide(self, callers: Callers, parts: Vec<Vec<usize>>) -> Vec<Vec<WaitingPush>> {
+        let members = self.requests.into_iter().zip(self.pushes).zip(callers);
+        let mut members = Vec::from_iter(members.map(|((request, push), (reply, permit))| {
+            let request = PushRequest { push: Push { prepared: None, ..push }, ..request };
+            Some(WaitingPush { request, reply, permit })
+        }));
+        let parts = parts.into_iter().filter(|indexes| !indexes.is_empty());
+        parts.map(|it| it.into_iter().filter_map(|index| members[index].take()).collect()).collect()
+    }
+}
+
+fn list_roots(trees: impl IntoIterator<Item = Tree>) -> Vec<ChunkHash> {
+    trees.into_iter().filter_map(|tree| tree.root_hash()).collect()
 }

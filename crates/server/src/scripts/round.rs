@@ -204,6 +204,10 @@ fn merge_results(
     }
     let statuses =
         if pushes.is_empty() { Vec::new() } else { merger.merge_series(round, path, &pushes)? };
+    // The scripts whose commits have no status run again.
+    if let Some(&position) = positions.get(statuses.len()) {
+        outcomes.truncate(position);
+    }
     for (status, position) in statuses.into_iter().zip(positions) {
         let failure = match status {
             Ok(PushStatus::Accepted(_)) => continue,
@@ -219,7 +223,8 @@ fn merge_results(
             Ok(status) => ScriptFailure::new(ErrorCode::Internal, format!("{status:?}")),
             Err(ServerError::History(HistoryError::ExpensiveCheck)) => ScriptFailure::new(
                 ErrorCode::Limit,
-                "the CHECK constraints of the script's rows need more work than the remote allows",
+                "checking the script's rows against the constraints and a staged migration needs more \
+                 work than the remote allows",
             ),
             Err(error) if error.is_local() => return Err(error),
             Err(error) => ScriptFailure::new(error.get_code(), error),

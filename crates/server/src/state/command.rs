@@ -12,7 +12,7 @@ use anabranch_migrate::MigrationRun;
 use anabranch_protocol::{
     BranchId, BranchPath, CloneId, DEFAULT_BRANCH, DatabaseId, TokenHash, TokenRecord,
 };
-use anabranch_store::ChunkHash;
+use anabranch_store::{ChunkHash, PackedChunks};
 use anabranch_tree::Tree;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
@@ -122,6 +122,14 @@ pub(crate) enum Command {
         path: BranchPath,
         records: Vec<RequestRecord>,
     },
+    /// Precedes an entry whose trees consist of `chunks` and of the chunks under `base_roots`. Only the
+    /// latter are dependencies, so no node syncs its store while later entries wait.
+    PutChunks {
+        base_roots: Vec<ChunkHash>,
+        /// The hashes of `chunks`.
+        hashes: Vec<ChunkHash>,
+        chunks: PackedChunks,
+    },
 }
 
 /// Log entries that are serialized as their records, which the leader has encoded already.
@@ -180,6 +188,7 @@ impl Command {
             | Self::DeleteDatabase { .. }
             | Self::PutLegacyToken { .. }
             | Self::PutToken { .. }
+            | Self::PutChunks { .. }
             | Self::RecordChange(_)
             | Self::SetRecoveryCount(_) => None,
         }
@@ -193,6 +202,7 @@ impl Command {
                 trees.filter_map(|tree: Tree| tree.root_hash()).collect()
             }
             Self::RestoreDatabase { root, .. } => vec![*root],
+            Self::PutChunks { base_roots, .. } => base_roots.clone(),
             _ => Vec::new(),
         }
     }
@@ -229,8 +239,16 @@ impl Proposal {
         Ok(id)
     }
 
+    /// Returns the dependencies of the commands, apart from the chunks that this proposal carries.
     pub fn list_dependencies(&self) -> Vec<ChunkHash> {
-        self.commands.iter().flat_map(Command::list_dependencies).collect()
+        let mut roots = Vec::new();
+        let mut carried: &[ChunkHash] = &[];
+        for command in &self.commands {
+            roots
+                .extend(command.list_dependencies().into_iter().filter(|it| !carried.contains(it)));
+            carried = if let Command::PutChunks { hashes, .. } = command { hashes } else { &[] };
+        }
+        roots
     }
 }
 
@@ -318,6 +336,9 @@ impl State {
             }
             Command::PutToken { hash, record } => {
                 Arc::make_mut(&mut self.tokens).put_record(*hash, record.clone());
+            }
+            Command::PutChunks { chunks, .. } => {
+                nodes.get_chunk_store().put_chunks(&chunks.unpack(usize::MAX)?)?;
             }
             Command::RecordChange(record) => Arc::make_mut(&mut self.changes).add_record(*record),
         }

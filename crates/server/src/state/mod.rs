@@ -76,11 +76,10 @@ pub(crate) struct BranchLog {
     /// See [`anabranch_protocol::BranchStatus::resumption_indexes`].
     pub resumption_indexes: Vec<u64>,
     pub requests: RequestTable,
-    /// Held exclusively by the one expensive push that is being prepared or merged, and shared by
-    /// the pushes of late commits.
+    /// Held exclusively by a preparation that a late or bulk push would invalidate, or that is one.
     pub preparation_lock: Arc<tokio::sync::RwLock<()>>,
-    /// Shared by all pushes. A switch that needs recomputation holds it exclusively, so that the
-    /// head stays unchanged while the pipeline serves other branches.
+    /// Shared by all pushes. A switch that needs recomputation, or a preparation that cannot catch up,
+    /// holds it exclusively, so that the head stays unchanged while the pipeline serves other branches.
     pub switch_lock: Arc<tokio::sync::RwLock<()>>,
 }
 

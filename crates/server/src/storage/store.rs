@@ -1,5 +1,6 @@
 //! Opens the store, writes trees to it, and copies chunks into it.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -166,6 +167,23 @@ impl Storage {
         })
     }
 
+    /// Makes the written chunks under `roots` durable, and keeps them for the time of a lease.
+    pub fn sync_roots(&self, roots: Vec<ChunkHash>) -> Result<()> {
+        if !self.are_roots_durable(&roots) {
+            self.sync_chunks()?;
+        }
+        self.leases.grant(LeasePurpose::Copy, roots);
+        Ok(())
+    }
+
+    /// Returns whether leases show that all chunks under `roots` are present and durable.
+    pub fn are_roots_durable(&self, roots: &[ChunkHash]) -> bool {
+        roots.is_empty() || {
+            let copied_roots = HashSet::<_>::from_iter(self.leases.list_copied_roots());
+            roots.iter().all(|root| copied_roots.contains(root))
+        }
+    }
+
     /// Makes the chunks under `roots` present and durable, and keeps them for the time of a lease.
     /// A chunk that `source` reports as missing is lost on every node, and is left out.
     pub fn copy_chunks(
@@ -175,6 +193,10 @@ impl Storage {
         scope: CopyScope,
     ) -> Result<()> {
         let _guard = self.get_disk().begin_write()?;
+        // Every later Raft entry waits for this call, which usually follows the leader's distribution.
+        if scope == CopyScope::NewChunks && self.are_roots_durable(&roots) {
+            return self.sync_roots(roots);
+        }
         let mut complete_roots = self.leases.list_copied_roots();
         complete_roots.extend(*self.checkpoint_root.lock());
         let skip_missing = |hash| self.repairer.damage.add_lost_chunk(hash);

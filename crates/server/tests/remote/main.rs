@@ -13,6 +13,7 @@ mod lazy;
 mod memory;
 mod operations;
 mod restrictions;
+mod scheduling;
 mod sync;
 mod upgrade;
 

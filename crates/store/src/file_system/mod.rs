@@ -5,6 +5,7 @@
 //! may tear only at the boundaries of 512-byte sectors.
 
 mod mapping;
+mod nonblocking;
 mod os;
 mod pacing;
 mod sharing;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 pub use mapping::Mapping;
+pub use nonblocking::read_without_blocking;
 pub use os::OsFileSystem;
 pub use pacing::BulkPriority;
 use serde::{Deserialize, Serialize};

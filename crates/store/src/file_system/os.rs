@@ -190,7 +190,7 @@ impl File for OsFile {
         while length < buffer.len() {
             let (remainder, offset) = (&mut buffer[length..], offset + length as u64);
             let result = match priority.filter(|_| self.is_direct) {
-                None => self.file.read_at(remainder, offset),
+                None => super::nonblocking::read_at(&self.file, remainder, offset),
                 Some(priority) => {
                     let length = remainder.len().min(priority.get_max_transfer_length());
                     let read = || self.file.read_at(&mut remainder[..length], offset);

@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anabranch_store::{BulkPriority, DiskStore, FileSystem};
 
 use super::segment::MAX_BLOCK_SIZE;
+use crate::budget::WorkBudget;
 use crate::error::{Result, TreeError};
 use crate::node_store::NodeStore;
 use crate::parallel::get_core_count;
@@ -77,8 +78,8 @@ pub struct BulkContext {
     progress_callback: Option<Arc<ProgressCallback>>,
     cancellation_flag: Option<Arc<AtomicBool>>,
     evaluation_limits: Option<EvaluationLimits>,
-    /// The rest of the limit of [`Self::with_work_limit`].
-    remaining_work: Option<Arc<AtomicI64>>,
+    /// The limit of [`Self::with_work_limit`].
+    row_budget: Option<Arc<WorkBudget>>,
 }
 
 impl BulkContext {
@@ -96,7 +97,7 @@ impl BulkContext {
             progress_callback: None,
             cancellation_flag: None,
             evaluation_limits: None,
-            remaining_work: None,
+            row_budget: None,
         }
     }
 
@@ -175,21 +176,24 @@ impl BulkContext {
 
     /// Makes [`Self::add_work`] fail once this context and its clones have counted `row_count` rows.
     pub fn with_work_limit(self, row_count: u32) -> Self {
-        Self { remaining_work: Some(Arc::new(AtomicI64::new(row_count.into()))), ..self }
+        Self { row_budget: Some(Arc::new(WorkBudget::new(row_count.into()))), ..self }
     }
 
     /// Counts work that takes as long as processing `row_count` rows. Fails with
-    /// [`TreeError::Cancelled`] if that exceeds the limit.
+    /// [`TreeError::Cancelled`] if that exceeds the limit, or the budget of the node store.
     pub fn add_work(&self, row_count: u32) -> Result<()> {
-        if let Some(remaining) = &self.remaining_work {
-            remaining.fetch_sub(row_count.into(), Ordering::Relaxed);
-        }
-        if self.is_work_limit_exceeded() { Err(TreeError::Cancelled) } else { Ok(()) }
+        self.nodes.add_work(row_count.into())?;
+        self.row_budget.as_ref().map_or(Ok(()), |budget| budget.add_work(row_count.into()))
     }
 
-    /// Returns whether a call of [`Self::add_work`] has failed.
+    /// Returns whether the limit of [`Self::with_work_limit`] is exceeded.
     pub fn is_work_limit_exceeded(&self) -> bool {
-        self.remaining_work.as_ref().is_some_and(|it| it.load(Ordering::Relaxed) < 0)
+        self.row_budget.as_ref().is_some_and(|budget| budget.is_exceeded())
+    }
+
+    /// Fails unless the budget allows a stage of `task_count` tasks, which creates threads and files.
+    pub(super) fn require_stage_work(&self, task_count: usize) -> Result<()> {
+        self.nodes.require_work(task_count as u64 * self.records_per_task)
     }
 
     /// The node store that jobs read and write.

@@ -243,6 +243,7 @@ impl Job {
                 _guard: None,
             });
         }
+        self.context.require_stage_work(task_count)?;
         if std::mem::take(&mut self.should_open_checkpoint) {
             self.checkpoint = Checkpoint::open(&self.context, &self.id)?.map(|checkpoint| {
                 let directory = SpillDirectory::new_durable(checkpoint.directory.clone());

@@ -1,5 +1,6 @@
 //! Integration tests of trees and bulk jobs.
 
+mod budget;
 mod bulk;
 mod cost;
 mod format;

@@ -1,0 +1,73 @@
+//! Counts the work of an operation as it runs, and stops it at a limit.
+//!
+//! Every query, merge and migration reads and builds trees, so counting there also bounds the
+//! operations whose cost nobody has estimated. One unit is about the time to process one row.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use crate::error::{Result, TreeError};
+
+/// The work of reading, verifying and decoding a chunk that is in the page cache.
+pub(crate) const READ_WORK: u64 = 24;
+/// The work of encoding and hashing a new node.
+pub(crate) const BUILD_WORK: u64 = 8;
+/// The work of compressing and writing a node.
+pub(crate) const WRITE_WORK: u64 = 32;
+
+/// The limit of one operation, which its threads share. See [`crate::NodeStore::with_budget`].
+///
+/// A caller that finds it exceeded must discard the operation's result, even a successful one,
+/// because the operation may have handled the error.
+#[derive(Debug)]
+pub struct WorkBudget {
+    max_work: u64,
+    work: AtomicU64,
+    allows_disk_reads: bool,
+    /// Set when work was refused before it began.
+    is_stopped: AtomicBool,
+}
+
+impl WorkBudget {
+    /// Returns a budget of `max_work` units.
+    pub fn new(max_work: u64) -> Self {
+        Self { max_work, work: 0.into(), allows_disk_reads: true, is_stopped: false.into() }
+    }
+
+    /// Returns a budget that the first read of a chunk outside the page cache exceeds too.
+    pub fn without_disk_reads(self) -> Self {
+        Self { allows_disk_reads: false, ..self }
+    }
+
+    /// Counts `work`, and fails with [`TreeError::Cancelled`] if the budget is then exceeded.
+    #[inline]
+    pub fn add_work(&self, work: u64) -> Result<()> {
+        self.work.fetch_add(work, Ordering::Relaxed);
+        if self.is_exceeded() { Err(TreeError::Cancelled) } else { Ok(()) }
+    }
+
+    /// Returns the work that has been counted.
+    pub fn get_work(&self) -> u64 {
+        self.work.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the budget has stopped the operation.
+    #[inline]
+    pub fn is_exceeded(&self) -> bool {
+        self.get_work() > self.max_work || self.is_stopped.load(Ordering::Relaxed)
+    }
+
+    /// Fails, and exceeds the budget, unless `work` remains.
+    pub(crate) fn require_work(&self, work: u64) -> Result<()> {
+        let is_available = self.get_work().saturating_add(work) <= self.max_work;
+        if is_available { Ok(()) } else { Err(self.stop()) }
+    }
+
+    pub(crate) fn allows_disk_reads(&self) -> bool {
+        self.allows_disk_reads
+    }
+
+    pub(crate) fn stop(&self) -> TreeError {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        TreeError::Cancelled
+    }
+}

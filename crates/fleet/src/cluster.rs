@@ -181,9 +181,17 @@ impl Cluster {
 
     /// Returns the largest peak resident memory of a node.
     pub fn read_peak_mib(&self) -> u64 {
-        let mut usage = Usage::default();
-        self.nodes.iter().flat_map(|node| &node.process).for_each(|it| usage.sample_process(it));
-        usage.peak_resident_mib
+        self.list_usage().iter().map(|usage| usage.peak_resident_mib).max().unwrap_or(0)
+    }
+
+    /// Returns the resources of each node's process, which are zero for a stopped node.
+    pub fn list_usage(&self) -> Vec<Usage> {
+        let read_usage = |node: &Node| {
+            let mut usage = Usage::default();
+            node.process.iter().for_each(|process| usage.sample_process(process));
+            usage
+        };
+        self.nodes.iter().map(read_usage).collect()
     }
 
     /// Starts the nodes that are not running.

@@ -13,23 +13,26 @@ use std::path::{Path, PathBuf};
 
 use anabranch_history::{Branch, Commit};
 use anabranch_migrate::{compute_chain_hash, read_migration_directory};
-use anabranch_protocol::{DEFAULT_BRANCH, UpgradeState};
+use anabranch_protocol::{DEFAULT_BRANCH, UpgradeGoal, UpgradeState};
 use anabranch_table::ChainHash;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
 use self::clients::{Clients, Endpoint, ScheduledPush};
 use self::commits::{CommitFactory, create_bulk_edit};
 use self::report::{
-    PushTimes, ThroughputReport, compute_least_served_fraction, summarize_pushes, write_samples,
+    NodeCost, PushTimes, ThroughputReport, compute_least_served_fraction, summarize_pushes,
+    write_samples,
 };
 use crate::check::check_edits;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Node};
 use crate::dataset::Dataset;
 use crate::dataset::schema::FINAL_VERSION;
 use crate::driver::load::load_database;
 use crate::driver::{DirectoryOptions, Progress, join_thread};
+use crate::files::evict_cached_pages;
 use crate::product::Product;
+use crate::rekey::usage::Usage;
 use crate::time::{
     MILLISECOND, SECOND, convert_to_seconds, get_time, retry_until, sleep_for, sleep_until,
 };
@@ -82,6 +85,15 @@ pub struct ThroughputOptions {
     /// After a third of the run, upgrade the remote by one version. All later commits are late
     #[arg(long = "upgrade", requires = "push_rate", group = "event")]
     should_upgrade: bool,
+    /// Stage the next version before the run, so that each push is checked against its migration
+    #[arg(long = "stage")]
+    should_stage: bool,
+    /// Before the run, restart the nodes and remove their stores from the page cache
+    #[arg(long = "cold")]
+    is_cold: bool,
+    /// Set a key of the nodes' `[limits]`
+    #[arg(long = "limit", value_name = "KEY=NUMBER")]
+    limits: Vec<String>,
     /// After a third of the run, kill a node, start it again and wait until it has caught up
     #[arg(long = "restart", value_name = "ROLE", requires = "push_rate", group = "event")]
     restarted_role: Option<NodeRole>,
@@ -117,7 +129,7 @@ pub fn measure_throughput(
     product: &Product,
 ) -> Result<ThroughputReport> {
     let ThroughputOptions { clone_count, connection_count, commit_count, version, .. } = *options;
-    let max_version = FINAL_VERSION - u32::from(options.should_upgrade);
+    let max_version = FINAL_VERSION - u32::from(options.should_upgrade || options.should_stage);
     ensure!((1..=max_version).contains(&version), "--version must be 1 to {max_version}");
     ensure!((1..=version).contains(&options.late_version), "--late-version must be 1 to {version}");
     ensure!((1..=clone_count).contains(&connection_count), "--connections must be 1 to --clones");
@@ -128,6 +140,10 @@ pub fn measure_throughput(
     let (directories, progress) = (options.directories.create_directories()?, Progress::start());
     let (work_directory, dataset) = (directories.work.path(), workload.create_dataset());
     let mut cluster = Cluster::create(product, &directories, 3, options.is_one_shot)?;
+    for limit in &options.limits {
+        let (key, value) = limit.split_once('=').context("--limit must be KEY=NUMBER")?;
+        cluster.replace_setting(key, value.parse().with_context(|| format!("--limit {limit}"))?)?;
+    }
     cluster.start_nodes()?;
     cluster.wait_for_voters(NODE_TIMEOUT)?;
     load_database(&cluster.client, &workload, &cluster.database_url, work_directory, progress)?;
@@ -138,10 +154,11 @@ pub fn measure_throughput(
     let (factory, edits) = (CommitFactory::new(), Vec::new());
     let mut benchmark =
         Benchmark { options, workload, dataset, endpoint, migration_directory, factory, edits };
-    benchmark.upgrade_remote(1..version)?;
+    benchmark.upgrade_remote(1..version, true)?;
+    benchmark.upgrade_remote(version..version + u32::from(options.should_stage), false)?;
     let report = benchmark.run_pushes(&mut cluster, &directories.output, progress)?;
     progress.print_message(format_args!("Measured; checking the final rows\n{report}"));
-    benchmark.upgrade_remote(version + u32::from(options.should_upgrade)..FINAL_VERSION)?;
+    benchmark.upgrade_remote(version + u32::from(options.should_upgrade)..FINAL_VERSION, true)?;
     let Benchmark { dataset, edits, .. } = &benchmark;
     let directory = work_directory.join("final-clone");
     let clone = cluster.client.create_clone(&cluster.database_url, &directory, None)?;
@@ -152,8 +169,8 @@ pub fn measure_throughput(
 }
 
 impl Benchmark<'_> {
-    /// Applies the migration that follows each of `versions`.
-    fn upgrade_remote(&self, versions: Range<u32>) -> Result<()> {
+    /// Builds the migration that follows each of `versions`.
+    fn upgrade_remote(&self, versions: Range<u32>, should_switch: bool) -> Result<()> {
         let client = self.endpoint.create_client(None)?;
         let mut chain_hash = ChainHash::default();
         for (version, file) in (0..).zip(read_migration_directory(&self.migration_directory)?) {
@@ -164,10 +181,16 @@ impl Benchmark<'_> {
                     Default::default(),
                     file,
                     chain_hash,
-                    anabranch_protocol::UpgradeGoal::Switch { store_timeout: None },
+                    if should_switch {
+                        UpgradeGoal::Switch { store_timeout: None }
+                    } else {
+                        UpgradeGoal::Stage
+                    },
                     &mut |_| {},
                 )?;
-                ensure!(matches!(state, UpgradeState::Switched { .. }), "upgrade: {state:?}");
+                let is_built =
+                    matches!(state, UpgradeState::Switched { .. } | UpgradeState::Staged);
+                ensure!(is_built, "upgrade: {state:?}");
             }
         }
         Ok(())
@@ -260,7 +283,7 @@ impl Benchmark<'_> {
         if let Some(push) = bulk_push {
             clients.run_schedule(vec![push], None, event_time)?;
         } else if self.options.should_upgrade {
-            self.upgrade_remote(self.options.version..self.options.version + 1)?;
+            self.upgrade_remote(self.options.version..self.options.version + 1, true)?;
         } else if let Some(role) = self.options.restarted_role {
             let distance = usize::from(role == NodeRole::Follower);
             let node_index = (cluster.find_leader()? + distance) % cluster.nodes.len();
@@ -285,12 +308,16 @@ impl Benchmark<'_> {
         let schedules = self.create_schedules(&origin)?;
         let bulk_row_count = self.options.bulk_row_count;
         let bulk_push = bulk_row_count.map(|it| self.create_bulk_push(&origin, it)).transpose()?;
+        if self.options.is_cold {
+            self.restart_with_cold_caches(cluster)?;
+        }
         progress.print_message(format_args!("Pushing {} commits", self.edits.len()));
 
         let chunks = &**self.factory.history.get_nodes().get_chunk_store();
         let clients = &Clients::new(&self.endpoint, chunks, &origin, store_count, is_one_shot);
         let leader_address = cluster.nodes[cluster.find_leader()?].description.address;
-        let cpu_seconds_before = cluster.list_cpu_seconds();
+        cluster.reset_peak_memory()?;
+        let usage_before = cluster.list_usage();
         let start_time = get_time() + SECOND;
         let (times, event) = std::thread::scope(|scope| -> Result<(Vec<PushTimes>, _)> {
             let spawn_poll = |index| scope.spawn(move || clients.run_long_poll(index));
@@ -313,24 +340,41 @@ impl Benchmark<'_> {
         let follower_lag_seconds = convert_to_seconds(get_time() - wait_start_time);
 
         let push_count = times.iter().map(Vec::len).sum::<usize>() as f64;
-        let cpu_seconds = cluster.list_cpu_seconds().into_iter().zip(cpu_seconds_before);
-        let mut cpu_microseconds_per_push: Vec<_> =
-            cpu_seconds.map(|(after, before)| (after - before) * 1e6 / push_count).collect();
-        cpu_microseconds_per_push.swap(0, cluster.find_leader()?);
-        cpu_microseconds_per_push.retain(|_| self.options.restarted_role.is_none());
+        let seconds = convert_to_seconds(end_time - start_time);
+        let compute_cost = |(after, before): (Usage, Usage)| NodeCost {
+            cpu_microseconds_per_push: (after.cpu_seconds - before.cpu_seconds) * 1e6 / push_count,
+            written_megabytes_per_second: after.written_bytes.saturating_sub(before.written_bytes)
+                as f64
+                / 1e6
+                / seconds,
+            peak_resident_mib: after.peak_resident_mib,
+        };
+        let mut nodes =
+            Vec::from_iter(cluster.list_usage().into_iter().zip(usage_before).map(compute_cost));
+        nodes.swap(0, cluster.find_leader()?);
+        nodes.retain(|_| self.options.restarted_role.is_none());
         let (ordinary, late) = times.split_at(self.options.connection_count as usize);
         let classes = [("ordinary", ordinary), ("late", late)];
         write_samples(&output_directory.join("samples.csv"), &classes)?;
         Ok(ThroughputReport {
-            pushes_per_second: push_count / convert_to_seconds(end_time - start_time),
+            pushes_per_second: push_count / seconds,
             ordinary_pushes: summarize_pushes(ordinary, 0..u64::MAX),
             late_pushes: summarize_pushes(late, 0..u64::MAX),
             event_seconds: event.as_ref().map(|event| convert_to_seconds(event.end - event.start)),
             pushes_during_event: summarize_pushes(ordinary, event.unwrap_or_default()),
             least_served_fraction: compute_least_served_fraction(ordinary),
-            cpu_microseconds_per_push,
+            nodes,
             follower_lag_seconds,
         })
+    }
+
+    fn restart_with_cold_caches(&self, cluster: &mut Cluster) -> Result<()> {
+        cluster.nodes.iter_mut().for_each(Node::kill_process);
+        cluster.start_nodes()?;
+        cluster.wait_for_voters(NODE_TIMEOUT)?;
+        self.wait_for_followers(cluster)?;
+        let mut stores = cluster.nodes.iter().map(|it| it.description.data_directory.join("store"));
+        stores.try_for_each(|directory| evict_cached_pages(&directory))
     }
 
     /// A node answers a request for the database's status only when it has applied every push.

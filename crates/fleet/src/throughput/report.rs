@@ -24,10 +24,18 @@ pub struct ThroughputReport {
     /// The least-served connection's acknowledgements, as a fraction of those of the first
     /// connection to finish, at that moment.
     pub least_served_fraction: f64,
-    /// The CPU time of each node for one push, the leader's first. Empty after a restart.
-    pub cpu_microseconds_per_push: Vec<f64>,
+    /// The leader is first. Empty after a restart.
+    pub nodes: Vec<NodeCost>,
     /// The time after the last acknowledgement until every node had applied it.
     pub follower_lag_seconds: f64,
+}
+
+#[derive(Serialize)]
+pub struct NodeCost {
+    pub cpu_microseconds_per_push: f64,
+    /// Zero if the node's data is in memory.
+    pub written_megabytes_per_second: f64,
+    pub peak_resident_mib: u64,
 }
 
 impl std::fmt::Display for ThroughputReport {
@@ -41,8 +49,16 @@ impl std::fmt::Display for ThroughputReport {
         }
         let percent = 100.0 * self.least_served_fraction;
         writeln!(formatter, "Least-served connection: {percent:.0}% of the best-served")?;
-        let cpu_times = &self.cpu_microseconds_per_push;
-        writeln!(formatter, "CPU for a push on each node, leader first: {cpu_times:.0?} µs")?;
+        for (index, node) in self.nodes.iter().enumerate() {
+            writeln!(
+                formatter,
+                "{}: {:.0} µs of CPU for a push, {:.1} MB written a second, at most {} MiB",
+                if index == 0 { "Leader" } else { "Follower" },
+                node.cpu_microseconds_per_push,
+                node.written_megabytes_per_second,
+                node.peak_resident_mib
+            )?;
+        }
         write!(formatter, "Follower lag at the end: {:.3} s", self.follower_lag_seconds)
     }
 }

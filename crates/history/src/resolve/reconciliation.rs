@@ -15,7 +15,7 @@ use super::sides::Sides;
 use crate::history::get_table;
 use crate::merge::{DecodedWrite, Instance, WriteStatus};
 use crate::stamp::{Stamp, find_heads};
-use crate::{AmendmentKind, Result, WriteTarget};
+use crate::{AmendmentKind, Result, WriteKind, WriteTarget};
 
 /// The amendments of each key.
 pub(super) type Reconciliation = BTreeMap<WriteTarget, Vec<RestoredWrite>>;
@@ -46,6 +46,11 @@ pub(super) fn reconcile_instances(
             instances.retain(|it| !sides.is_resolving(&it.write.stamp));
             has_moves |= instances.len() > 1;
             let Some(exists) = find_users_decision(sides, &instances)? else { return Ok(None) };
+            // A copy of release 0.2.0 does not name its insert, which a revert of that move has restored.
+            let first_kind = instances.first().map(|it| it.write.write.kind);
+            if !exists && matches!(first_kind, Some(WriteKind::Copy(_))) {
+                return Ok(None);
+            }
             let mut ranks = Vec::new();
             for instance in
                 instances.iter().filter(|it| get_status(sides, it) != WriteStatus::Retracted)

@@ -3,7 +3,7 @@
 # each one, deliver its pending work, merge its branch, restore its backup and recover from that. They get equal root hashes, or
 # one of them stops with a conflict. SEEDS lists the histories.
 released_binary=$(realpath -m "$(dirname "${ANABRANCH_RELEASED_BINARY:-absent}")/../96a49a3/anabranch")
-seeds=${SEEDS:-1 2 3 4 17}
+seeds=${SEEDS:-1 2 3 4 17 23}
 . "$(dirname "$0")/../common.sh"
 [ -x "$released_binary" ] || { echo "requires 96a49a3 beside ANABRANCH_RELEASED_BINARY"; exit 77; }
 current_binary=$binary

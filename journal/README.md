@@ -6,7 +6,6 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 
 ## Open
 
-- [A losing delete does not restore a child that it reached through a parent of the same commit](bug-open-child-of-transient-parent.md)
 - [A conflict that a much later commit has removed is reported](bug-open-conflict-of-first-request.md)
 - [A copy of a disk image replaces its original's record](bug-open-disk-image-replaces-clone-record.md)
 - [The memory of a pull grows with the unpushed commits](bug-open-long-backlog-memory.md)
@@ -19,6 +18,8 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 
 Each of these names a script that is still expected to fail.
 
+- [A losing delete did not restore a child that it reached through a parent of the same commit](bug-child-of-transient-parent.md)
+- [Writes of earlier releases redirected a concurrent write](bug-writes-of-earlier-releases-redirect-write.md)
 - [A violation that a newer version has corrected is a conflict (open)](bug-corrected-violation.md)
 - [Two appends became one if a separate query had computed their key](bug-key-from-query-fuses.md)
 - [`ours` gave a child to the row that replaced its parent at a retired version](bug-retired-cascade-gives-child-to-new-parent.md)
@@ -364,6 +365,7 @@ These are fixed, unless their file says otherwise.
 - [The revert of a merge commit succeeded without an effect](bug-revert-of-merge-commit.md)
 - [The revert of a key update brought back a deleted row](bug-revert-of-renumbering-restores-deleted-row.md)
 - [A revert brought back a write that had been reverted](bug-revert-restores-reverted-loser.md)
+- [A merge lost an identical row whose move release 0.2.0 had reverted](bug-reverted-move-of-earlier-release-loses-row.md)
 - [Reverts succeeded without effect, or redirected a child](bug-reverts-with-wrong-results.md)
 - [A revision before a separating commit had one row for two inserts](bug-revision-before-separation-fuses-rows.md)
 - [A migration that rewrote a UNIQUE value hid its reuse](bug-rewritten-value-hides-reuse.md)
@@ -375,6 +377,7 @@ These are fixed, unless their file says otherwise.
 - [`sql --commit --sync` could sync another branch](bug-script-syncs-other-branch.md)
 - [A script ignored `READ ONLY`, and counted rows that it rolled back](bug-script-transactions.md)
 - [A script wrote to the branch that another process had switched to](bug-script-writes-to-other-branch.md)
+- [`ours` discarded an unrelated insert when a retired write caused the conflict](bug-search-blames-unrelated-insert.md)
 - [A second BEGIN in a script kept the writes before it](bug-second-begin-moves-rollback-point.md)
 - [The second clone with a short log dropped the rows that were still lost](bug-second-recovering-clone.md)
 - [A second resolution against a retired delete discarded the first one's writes](bug-second-restoration-after-retirement.md)
@@ -450,6 +453,7 @@ These are fixed, unless their file says otherwise.
 - [`ours` deletes an insert after an uncommitted move between two key conversions](bug-uncommitted-move-between-conversions.md)
 - [The child of a concurrent transaction passed to a row that reused its parent's key](bug-uncommitted-reinsert.md)
 - [A late update was discarded as an obsolete conflict](bug-uncopied-update-in-obsolete-conflict.md)
+- [A write reached the equal copy of another source after a forced retirement](bug-undeliverable-commit-selects-equal-copy.md)
 - [A completed resolution could not be pushed](bug-undeliverable-resolution.md)
 - [Undoing or restoring a key update lost, repeated or restored rows](bug-undone-key-update-loses-rows.md)
 - [Undoing a move lost updates of the moved row](bug-undone-move-loses-updates.md)
@@ -484,5 +488,4 @@ These are fixed, unless their file says otherwise.
 - [A write discards the resolutions of an unfinished merge](bug-write-discards-partial-resolution.md)
 - [A child or a delete missed the row that an undeliverable commit had given its key](bug-writes-after-undeliverable-key-change.md)
 - [An undone delete restored its row with the wrong cells and children](bug-writes-behind-undone-deletes.md)
-- [Writes of earlier releases redirected a concurrent write](bug-writes-of-earlier-releases-redirect-write.md)
 - [Updates of and references to two identical late inserts go to one row](bug-writes-to-identical-late-inserts-share-row.md)

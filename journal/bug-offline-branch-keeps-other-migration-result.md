@@ -23,8 +23,11 @@ irreproducible there, or is published and has no verdict. Refusing every publish
 A missing or torn file only refuses, so it is never synced. Each reply about `main` costs one more open and read.
 
 That still let a branch compute a file which 0.1.0 had published after the clone's last contact. Any reply to this release comes from a remote that no longer runs 0.1.0,
-so the verdicts of one reply are complete forever. Without any, a branch now refuses every file offline. `main` still computes it, and copies the published result at its next sync.
+so the verdicts of one reply are complete forever. Without any, a branch now refuses every file offline. `main` at first still computed it, and copied the published result at its next sync.
 A branch that starts from it in between is refused the merge of `main` by the verdict alone.
+
+`main` now follows the verdicts too, also with local files while the remote answers. Without verdicts, it refuses only the files that it knows to be published, so that ordinary offline work has no new stop.
+Any other file is its own unpublished migration, as far as it can tell.
 
 ## Attempts that failed
 
@@ -38,4 +41,4 @@ backward until its commits explain that.
 ## Tests
 
 `branch_that_has_computed_an_irreproducible_migration_offline_does_not_merge_main` and `migration/offline_branch_recomputes_irreproducible_migration`.
-`migration/offline_branch_reads_other_rows_than_main` covers the verdicts.
+`migration/offline_branch_reads_other_rows_than_main` and `migration/offline_main_reads_other_rows_than_remote` cover the verdicts.

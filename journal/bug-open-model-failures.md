@@ -11,7 +11,6 @@ inferred the causes from them.
 |---|---|
 | 1443, 1731 | A branch merge leaves out a write of a version that was retired by force. Until that merge is pushed, a new child of the written row has a false conflict that only `theirs` wins, and `migrate abort` moves its commit to a branch |
 | 2126 | One side has reverted an identical row, and the other has reverted that revert. `ours` also discards and lists a third identical insert of the key, instead of moving it |
-| 3676 | A retired write causes a conflict. The search takes a trial that another conflict ends for a success, so `ours` discards an unrelated insert instead of being refused. That the insert is listed is not confirmed |
 | 192 | A delete conflicts with a delete and a reinsert, but merges with them if a migration precedes the reinsert |
 | 966 | A choice against a `MAX` cell discards a later write to it only if that has the same schema version |
 | 1344 | A conflict that a later delete has made obsolete is reported only if a migration precedes that delete |
@@ -41,8 +40,7 @@ None yet.
 
 ## Attempts that failed
 
-Counting such a trial as undecided (4f239d2e) fixed seed 3676 and `SEED_9102`. It also changed what a choice against a move keeps, and four tests in `resolutions` failed,
-one of them with a missing increment. 0c5b9279 reverted it.
+Counting every trial that another conflict ends as undecided fixed `SEED_9102`, but [broke four other tests](bug-search-blames-unrelated-insert.md#attempts-that-failed).
 
 ## Cost
 

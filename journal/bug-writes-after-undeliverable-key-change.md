@@ -22,7 +22,9 @@ For a copy without lineage, any write of a graft in the same merge that can sele
 
 ## Limits
 
-A graft of an earlier release has no such mark. If another row with equal cells takes the key of a copy with lineage, no write shows that. Only `theirs` ends these conflicts, and the write must be repeated.
+A graft of release 0.2.0 has no such mark, and its nonce tells it from a newer one. If it has two updates in one table, or a removal and another write, each write to that table
+conflicts if its author had the undeliverable commit. `migration/delete_misses_row_that_released_graft_rekeyed` tests that.
+[Equal copies](bug-undeliverable-commit-selects-equal-copy.md) have their own page. Only `theirs` ends these conflicts, and the write must be repeated.
 
 ## Tests
 

@@ -22,11 +22,19 @@ Treating every update of 0.1.0 that way was rejected on paper: each pending edit
 
 An insert that an author lacked is another row if it differs from the author's insert, and the first update after both has replaced that cell.
 
+A bulk write of 0.1.0 gets the same rule, so that no size changes the result. Its removed values need a scan of its two trees, which a process caches for 16 writes. Above 500,000 distinct values, every value
+counts as removed. Marking each of its updates instead was rejected on paper: a backfill would conflict with every concurrent write. The columns that it has read do not tell either, since they include those of a `WHERE` clause.
+
+The write indexes of 0.1.0 and 0.2.0 list neither the choices nor the key updates of 0.1.0. A node therefore derives the index again if 0.1.0 has written the first entry of the log.
+That reads the whole log once, at the first start after the upgrade. The time was not measured.
+
 ## Limits
 
-A key permutation is still missed if 0.1.0 stored it as a bulk write, or if the build f550863 made it. The first upgrade step therefore says to sync every clone.
-A child of the losing insert is missed if 0.1.0 made the choice and 0.2.0 has built the remote's write index, which then does not list that choice.
+A key permutation is still missed if the build f550863 made it. Its commit equals one of 0.2.0 that exchanges cells, so marking it would make that ordinary work conflict.
+The first upgrade step therefore says to sync every clone.
 
 ## Tests
 
 `merge/unpushed_key_update_of_earlier_release_redirects_update`, `merge/released_choice_between_parents_redirects_child`, and `legacy_writes.rs` of `anabranch-history`.
+`merge/unpushed_bulk_key_update_of_first_release_redirects_update` and `merge/choice_of_first_release_redirects_child` cover bulk writes and stored indexes.
+`merge/unpushed_key_update_of_intermediate_build_redirects_update` is an expected failure.

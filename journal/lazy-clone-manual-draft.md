@@ -72,7 +72,7 @@ clone then migrates its older root. That costs several requests for each row tha
 | That root lacks more than 256 commits from before the upgrade | `migrate` fails with `limit`. Run `pull` and resolve its conflicts first. `sync --migrate` pulls by itself |
 | The migration is unpublished, and one of its steps reads more than 100,000 rows | `migrate` fails with `limit`. Write such migrations in a full clone. Adding a table or a column reads no rows |
 | The clone's work changes the input of a [step that is computed again](../docs/migrations.md#what-propagates-incrementally) from more than 100,000 rows | `migrate` fails with `limit`. Run `fetch --complete` first |
-| The clone's version is retired | `migrate` moves to the remote's rows at the oldest live version. The next `sync` keeps the undeliverable commits on a branch. `show` prints them, but the rows of that branch lack their writes |
+| The clone's version is retired | `migrate` keeps the undeliverable commits on a branch of that version, moves to the remote's rows at the oldest live version, and fails once with the name of that branch |
 
 ## Other commands
 

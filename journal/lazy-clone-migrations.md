@@ -16,7 +16,8 @@ No second implementation of late commits exists.
 | An unpublished step, or one that is computed again, reads more than 100,000 rows | `limit` | It would silently download the table |
 | The clone's version is retired | The clone adopts the remote's oldest live version | No node has the input of that migration any longer |
 
-The last case differs from a full clone, whose branch of undeliverable commits also has their rows. A lazy clone keeps the commits, but not those rows.
+In the last case, `migrate` itself keeps the undeliverable commits on a branch, which stays at the retired version, and fails once. A full clone does that at its next sync.
+At first, the lazy clone did so too. The adopted rows then lacked the writes of its unpushed commits without any error, and so did that branch.
 The model tests list this difference, and still check their properties in those histories.
 
 ## Not built

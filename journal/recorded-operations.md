@@ -79,4 +79,4 @@ continues each with both programs. It does not cover `recover`.
 In 36 seeds, every current root hash and every restored backup agreed. Each compared sync and branch merge either gave equal root hashes in both programs,
 or stopped in both. Three seeds differ in one `--as-of` revision, which lies before the commit that separates or resolves its rows, so that no log
 ever had that state. In the seeds 17 and 23, a moved row gets the next ordinal, because a move now skips keys that have retracted writes. In
-the seed 26, the read is refused with a conflict. The comparison of those three seeds ends there. The script runs the seeds 1 to 4 by default.
+the seed 26, the read is refused with a conflict. The comparison of those three seeds ended there, which hid [a lost row](bug-reverted-move-of-earlier-release-loses-row.md) in the seed 23.

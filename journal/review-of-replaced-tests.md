@@ -73,5 +73,4 @@ The authors and the tester saw these, or inferred them from the code.
 | Lead | Source |
 |---|---|
 | `--sql` after `--ours` kept a deleted row, apparently without listing the delete | One random history, which no model has reproduced |
-| `--as-of` before a separating commit of 0.2.0 shows an identical row under another ordinal, or is refused | Seeds 17, 23 and 26 of `released_histories_merge_alike` |
 | Above about 170,000 colliding identical rows, the merge reports conflicts instead of renumbering | A run with 200,000 rows |

@@ -1,0 +1,36 @@
+# A write reached the equal copy of another source after a forced retirement
+
+## Who found it
+
+A model inferred both cases from the code, and another reproduced them.
+
+## How it showed
+
+A migration copied one comment of each issue. An undeliverable commit had made it select another comment in its author's clone. The author's later write to that copy, or a child of it,
+passed to the remote's copy in two cases: both comments had equal cells, or an earlier push had delivered the graft while the write was on a branch.
+
+## Cause
+
+The check of copies with lineage ran only if the cells of the base row had changed. Both it and the check of copies without lineage read only the grafts of the same push.
+
+## Fix
+
+One rule in `merge/omitted_selections.rs` replaces both. It reads the grafts that an author can have without having pulled them, and ignores the cells.
+
+| Option | Outcome |
+|---|---|
+| Report every write to a table whose selecting columns an undeliverable commit has written | Not built. One undeliverable insert would make all of its author's writes to a rekeyed table conflict |
+| Add an index record for each table that a graft has written | Not built. The index of release 0.2.0 would lack it |
+| Report a write to the row's own source, or to any row that can displace it | Chosen. A copy whose key contains that of its source is exempt |
+
+## Cost
+
+Only a branch with grafts runs the check. It looks up the entry that each incoming commit has pulled, and reads the later entries only if they have a graft and that commit has unpulled ancestors.
+
+## Limits
+
+After an undeliverable bulk write to the source table, each of its author's writes to such copies conflicts. Only `theirs` ends these conflicts, and the write must be repeated.
+
+## Tests
+
+`migration/update_passes_to_equal_copy_that_undeliverable_commit_replaced` and `migration/update_passes_to_copy_after_push_of_graft`.

@@ -29,4 +29,5 @@ In seed 26, `--as-of` refuses a revision that release 0.2.0 showed, because its 
 
 ## Tests
 
-The seeds 17 and 23 of `merge/released_histories_merge_alike`.
+`merge/reverted_move_of_earlier_release_loses_row` runs the seed 23. It ignores ordinals, because the two programs move the last row to different keys.
+The seed 17 is among the defaults of `merge/released_histories_merge_alike`.

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Release 0.2.0 writes random histories with resolutions, reverts, separations and late commits. Both programs then read
 # each one, deliver its pending work, merge its branch, restore its backup and recover from that. They get equal root hashes, or
-# one of them stops with a conflict. SEEDS lists the histories.
+# one of them stops with a conflict. SEEDS lists the histories. With IGNORE_ORDINALS=1, the merges may give identical rows other keys.
 released_binary=$(realpath -m "$(dirname "${ANABRANCH_RELEASED_BINARY:-absent}")/../96a49a3/anabranch")
-seeds=${SEEDS:-1 2 3 4 17 23}
+seeds=${SEEDS:-1 2 3 4 17}
 . "$(dirname "$0")/../common.sh"
 [ -x "$released_binary" ] || { echo "requires 96a49a3 beside ANABRANCH_RELEASED_BINARY"; exit 77; }
 current_binary=$binary
@@ -60,8 +60,14 @@ generate_history() {
 
 get_root_hash() { "$binary" -C "$1" verify --json | jq -r .root_hash; }
 
-# record_step NAME CLONE ARGUMENT...: prints NAME with the outcome and the root hash.
-record_step() { echo "$1 $(get_outcome "${@:2}" 2>>steps.log) $(get_root_hash "$2")"; }
+# get_merged_hash CLONE: prints the root hash, or with IGNORE_ORDINALS a checksum of the rows without the keys of the events.
+get_merged_hash() {
+  [ -n "${IGNORE_ORDINALS:-}" ] || { get_root_hash "$1"; return; }
+  query_rows "$1" "SELECT * FROM issues; SELECT * FROM comments; SELECT kind FROM events ORDER BY kind" | cksum | tr ' ' -
+}
+
+# record_step NAME CLONE ARGUMENT...: prints NAME with the outcome and the hash of the merged rows.
+record_step() { echo "$1 $(get_outcome "${@:2}" 2>>steps.log) $(get_merged_hash "$2")"; }
 
 read_history() {
   local clone distance

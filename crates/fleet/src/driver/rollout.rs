@@ -30,7 +30,8 @@ impl Host {
         let execute_with_retries = |admin: &RecordedClone, arguments: &[&str]| {
             retry_until(deadline, RETRY_INTERVAL, || admin.product.execute_command(arguments))
         };
-        sleep_until(start_time + workload.steady_seconds * SECOND)?;
+        let mut build_time = workload.build_seconds * SECOND;
+        sleep_until(start_time + (workload.steady_seconds * SECOND).saturating_sub(build_time))?;
         for version in 2..=FINAL_VERSION {
             let target = version.to_string();
             execute_with_retries(&admin, &["pull"])?;
@@ -40,7 +41,10 @@ impl Host {
                 execute_with_retries(&admin, &["push", "--upgrade", "--stage"])?;
                 self.progress.print_message(format_args!("Version {version} is staged"));
             }
-            sleep_until(start_time + workload.get_switch_offset(version))?;
+            sleep_until(
+                start_time + workload.get_switch_offset(version).saturating_sub(build_time),
+            )?;
+            build_time = 0;
             let outcome = retry_until(deadline, RETRY_INTERVAL, || {
                 let outcome = admin.switch_remote()?;
                 ensure!(!outcome.is_indeterminate(), "`push --upgrade` failed: {outcome:?}");

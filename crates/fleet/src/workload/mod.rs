@@ -61,6 +61,10 @@ pub struct Workload {
     /// The first part of --duration, which precedes the rollout
     #[arg(long = "steady", value_name = "SECONDS", default_value_t = 0)]
     pub steady_seconds: u64,
+    /// Start the rekey and its `push --upgrade` this much earlier, so that the switch is on time
+    #[arg(long = "build-time", value_name = "SECONDS", default_value_t = 0)]
+    #[serde(default)]
+    pub build_seconds: u64,
     /// Keep commands from starting fetch daemons
     #[arg(long = "no-daemon", action = clap::ArgAction::SetFalse)]
     pub has_fetch_daemons: bool,
@@ -227,6 +231,7 @@ impl Workload {
             simulated_clone_count: 0,
             simulator_count: 1,
             steady_seconds: 0,
+            build_seconds: 0,
             has_fetch_daemons: true,
             starts_fetch_daemons: false,
             is_staged: false,

@@ -48,7 +48,7 @@ mod upgrade;
 pub use anabranch_base::ErrorCode;
 pub use anabranch_history::{CommitId, ConflictKind};
 pub use anabranch_migrate::{MigrationFile, UndeclaredReference, read_migration_directory};
-pub use anabranch_mirror::{Progress, ProgressCallback, Warning, WarningCallback};
+pub use anabranch_mirror::{Progress, ProgressCallback, TailPolicy, Warning, WarningCallback};
 pub use anabranch_protocol::{Credentials, Cursor, FeedCommitInfo};
 pub use anabranch_sql::{Outcome, ResultColumn, ResultSet, RowSink, SqlError, Statement};
 pub use anabranch_store::BulkPriority;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_mirror::ReplyFilter;
+use anabranch_mirror::{ReplyFilter, TailPolicy};
 use anabranch_protocol::{ClientOptions, Credentials, RemoteClient, RemoteError, RemoteUrl};
 use anabranch_store::{BulkPriority, DEFAULT_LEASE_TIMEOUT, FileSystem, OsFileSystem};
 
@@ -14,7 +14,7 @@ use crate::{Progress, ProgressCallback, WarningCallback};
 pub type ClientFactory =
     Arc<dyn Fn(RemoteUrl, ClientOptions) -> Result<Arc<RemoteClient>, RemoteError> + Send + Sync>;
 
-/// Who collects garbage when a write finds that it is due.
+/// Who collects garbage when a write finds that it is due, and compacts the store after a large pull.
 #[derive(Clone, Default)]
 pub enum GarbageCollector {
     /// A background thread of this process. It suits long-lived processes.
@@ -61,6 +61,8 @@ pub struct Options {
     pub progress: Option<ProgressCallback>,
     /// Who collects garbage.
     pub garbage_collector: GarbageCollector,
+    /// When pulled commits are compacted into the store's trees and verified.
+    pub tail_policy: TailPolicy,
     /// How long a collection keeps the shared data of an unused clone that it cannot find, such as
     /// one in another container. That clone later downloads the data again.
     pub lease_timeout: Duration,
@@ -89,6 +91,7 @@ impl Default for Options {
             warnings: None,
             progress: None,
             garbage_collector: GarbageCollector::default(),
+            tail_policy: TailPolicy::default(),
             lease_timeout: DEFAULT_LEASE_TIMEOUT,
             file_system: Arc::new(OsFileSystem),
             reply_filter: None,

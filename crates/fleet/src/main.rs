@@ -83,6 +83,8 @@ enum Command {
     Operations(operations::OperationOptions),
     /// Time syncs with and without a conflict, and let many clones write one cell
     Conflicts(conflicts::ConflictOptions),
+    /// Measure what one host pays for the fleet's commits: pulls, reads, CPU time and disk writes
+    Mirror(operations::mirror::MirrorOptions),
     /// Measure merging the fleet's commits into a branch, pushing it, and merging it back
     Branches(branches::BranchOptions),
     /// Measure acknowledged pushes a second on three nodes, and check the final rows
@@ -180,6 +182,9 @@ fn run_command(arguments: Arguments) -> Result<bool> {
         }
         Some(Command::Operations(options)) => {
             operations::measure_operations(&options, &find_product()?.without_daemon())?
+        }
+        Some(Command::Mirror(options)) => {
+            operations::mirror::measure_mirror(&options, &find_product()?)?
         }
         Some(Command::Throughput(options)) => {
             let report = throughput::measure_throughput(&options, &find_product()?)?;

@@ -15,6 +15,7 @@ mod branch;
 mod changeset;
 mod claim_guard;
 mod commit;
+mod compaction;
 mod conflict;
 mod downgrade;
 mod dropped_rows;
@@ -50,6 +51,7 @@ pub use changeset::{
 };
 pub use claim_guard::{ClaimGuard, RowGuard};
 pub use commit::{Commit, CommitContent, CommitId, CommitKind, Parent, ReplacedCommit, find_tips};
+pub use compaction::DeltaTotals;
 pub use conflict::{Conflict, ConflictKind};
 pub use entry::{AcceptedCommit, Entry, EntryKind, EntryReference};
 pub use entry_changes::EntryChanges;

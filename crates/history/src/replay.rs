@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use anabranch_base::format_hash;
 use anabranch_migrate::MigrationRun;
 use anabranch_table::{Key, RowChange, SchemaVersion, TableId, TableSchema};
-use anabranch_tree::{Direction, Edit, LayeredTree, NodeStore, Tree, map_batch};
+use anabranch_tree::{DeltaScope, Direction, Edit, LayeredTree, NodeStore, Tree, map_batch};
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -94,8 +94,37 @@ impl PendingEffect<'_, RowDelta> {
 
 impl History {
     /// Appends `entries`, none of which is an upgrade, and applies them to the held versions. The
-    /// chunks of [`Entry::list_trees`] must be present.
+    /// chunks of [`Entry::list_trees`] must be present. Every changed version is verified.
     pub fn apply_entries(&self, branch: &Branch, entries: &[Entry]) -> Result<Branch> {
+        let branch = self.apply_unverified_entries(branch, entries)?;
+        for &version in branch.versions.keys() {
+            self.verify_last_root(&branch, entries, version)?;
+        }
+        Ok(branch)
+    }
+
+    /// Like [`History::apply_and_write_entries`], but the changes of the log and of the newest head
+    /// become deltas of `scope`. That head is unverified until [`History::compact_branch`].
+    pub fn defer_entries(
+        &self,
+        branch: &Branch,
+        entries: &[Entry],
+        scope: DeltaScope,
+    ) -> Result<Branch> {
+        let nodes = self.get_nodes().with_write_through().with_deferred_edits(scope);
+        let mut branch = self.with_nodes(&nodes).apply_unverified_entries(branch, entries)?;
+        // An older head is the input of a migration, which reads canonical trees.
+        for version in
+            (branch.get_oldest_held_version().0..branch.get_version().0).map(SchemaVersion)
+        {
+            branch.compact_head(&nodes, version)?;
+            self.verify_last_root(&branch, entries, version)?;
+        }
+        Ok(branch)
+    }
+
+    /// Like [`History::apply_entries`], but verifies only the bases.
+    fn apply_unverified_entries(&self, branch: &Branch, entries: &[Entry]) -> Result<Branch> {
         if let Some(entry) = entries.iter().find(|entry| !entry.upgrades.is_empty()) {
             let message = format!("log entry {} is an upgrade", entry.get_index());
             return Err(HistoryError::Inconsistent(message));
@@ -113,9 +142,6 @@ impl History {
         for &version in branch.versions.keys() {
             let mut effects =
                 entries.iter().rev().filter_map(|e| Some((e, e.get_effect(version)?)));
-            if let Some((entry, effect)) = effects.clone().next() {
-                self.verify_root(&branch, entry, effect)?;
-            }
             // A base hash covers lineage, which is released once the previous version is retired.
             if let Some((entry, effect)) = effects.find(|(_, effect)| effect.base.is_some())
                 && version > branch.first_live_version
@@ -172,6 +198,9 @@ impl History {
 
     /// Returns `branch` as it was at the entry with `index`. The branch must hold the later entries
     /// and the version that was the newest then.
+    ///
+    /// The result is verified unless this history defers edits. The root hash would then cost as much
+    /// as all deltas of the branch, so a caller that needs the check calls [`History::verify_head`].
     pub fn rewind(&self, branch: &Branch, index: u64) -> Result<Branch> {
         if index == 0 {
             return Ok(Branch::default());
@@ -207,7 +236,7 @@ impl History {
         }
         rewound.late_end_position = rewound.late_end_position.min(rewound.end_position);
         rewound.bulk_end_position = rewound.bulk_end_position.min(rewound.end_position);
-        if rewound.holds_entry(nodes, rewound.tip.index)? {
+        if nodes.get_delta_scope().is_none() && rewound.holds_entry(nodes, rewound.tip.index)? {
             let entry = rewound.get_entry(nodes, rewound.tip.index)?;
             if let Some(effect) = entry.get_effect(rewound.get_version()) {
                 self.verify_root(&rewound, &entry, effect)?;
@@ -341,11 +370,36 @@ impl History {
         Ok(())
     }
 
-    /// A head with deltas has no root hash to check. Only a clone's own branches have deltas; nodes and
-    /// mirrors, which apply every entry first, have none.
+    /// Computes the root hash of the newest version from its rows, and compares it with that of the
+    /// last held entry that changed the version.
+    pub fn verify_head(&self, branch: &Branch) -> Result<()> {
+        let nodes = self.get_nodes();
+        let indexes = branch.find_first_held_index(nodes)?..=branch.tip.index;
+        for entry in branch.read_entries(nodes, indexes, Direction::Backward)? {
+            let entry = entry?;
+            if let Some(effect) = entry.get_effect(branch.get_version()) {
+                return self.verify_root(branch, &entry, effect);
+            }
+        }
+        Ok(())
+    }
+
+    /// Verifies `version` against the last of `entries` that changed it, if any did.
+    fn verify_last_root(
+        &self,
+        branch: &Branch,
+        entries: &[Entry],
+        version: SchemaVersion,
+    ) -> Result<()> {
+        let last = entries.iter().rev().find_map(|it| Some((it, it.get_effect(version)?)));
+        last.map_or(Ok(()), |(entry, effect)| self.verify_root(branch, entry, effect))
+    }
+
+    /// Every entry of a remote has a root hash. A clone's own entry may lack one.
     fn verify_root(&self, branch: &Branch, entry: &Entry, effect: &VersionEffect) -> Result<()> {
-        let actual = self.get_head_at(branch, effect.version)?.get_root_hash();
-        let Some((expected, actual)) = effect.root_hash.zip(actual) else { return Ok(()) };
+        let Some(expected) = effect.root_hash else { return Ok(()) };
+        let actual =
+            self.get_head_at(branch, effect.version)?.compute_root_hash(self.get_nodes())?;
         verify_hash("root hash", entry, effect, &expected.0, &actual.0)
     }
 }

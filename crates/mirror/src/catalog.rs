@@ -13,7 +13,7 @@ use itertools::Itertools;
 use crate::lock::MirrorLock;
 use crate::{MirrorStore, Result, VersionRange};
 
-const REFERENCE_PREFIX: &str = "mirror-";
+pub(crate) const REFERENCE_PREFIX: &str = "mirror-";
 
 /// A state of a remote branch whose chunks are durable in the store.
 #[derive(Clone)]
@@ -30,6 +30,12 @@ impl Mirror {
         let hash = store.history.get_nodes().put_object(branch, &[])?;
         store.chunks.sync()?;
         Ok(Self { branch: branch.to_stored()?, hash })
+    }
+
+    /// Returns the mirror under `reference`.
+    pub(crate) fn read(store: &MirrorStore, reference: &str) -> Result<Option<Self>> {
+        let Some(hash) = store.chunks.read_reference(reference)? else { return Ok(None) };
+        Ok(Some(Self { branch: store.history.get_nodes().get_object(&hash)?, hash }))
     }
 
     /// Returns the index of the last entry.
@@ -67,7 +73,7 @@ pub fn remove_superseded_mirrors(store: &MirrorStore) -> Result<()> {
     for (name, hash) in store.chunks.list_references(REFERENCE_PREFIX)? {
         // A damaged mirror is left to the repair.
         let Ok(branch) = nodes.get_object::<Branch>(&hash) else { continue };
-        let siblings = (name.split('-').nth(1).map(str::to_owned), parse_range(&name));
+        let siblings = (get_sibling_prefix(&name).to_owned(), parse_range(&name));
         mirrors.push((name, siblings, branch));
     }
     for (name, siblings, branch) in &mirrors {
@@ -95,6 +101,11 @@ fn format_sibling_prefix(database_id: DatabaseId, branch_name: &str) -> String {
     let mut hasher = Hasher::with_domain("mirror");
     hasher.update(&database_id.0).update(branch_name.as_bytes());
     format!("{REFERENCE_PREFIX}{:.24}-", format_hash(&hasher.finalize()))
+}
+
+/// Returns the start of a mirror's `reference` that all mirrors of its branch and their siblings share.
+pub(crate) fn get_sibling_prefix(reference: &str) -> &str {
+    reference.match_indices('-').nth(1).map_or(reference, |(index, _)| &reference[..=index])
 }
 
 /// Returns the hashes of the mirrors of all branches.
@@ -128,7 +139,7 @@ impl Catalog {
         Self { store: store.clone(), prefix, sibling_prefix }
     }
 
-    fn get_reference_name(&self, range: VersionRange) -> String {
+    pub(crate) fn get_reference_name(&self, range: VersionRange) -> String {
         format!("{}{}-{}", self.prefix, range.oldest, range.newest)
     }
 
@@ -138,10 +149,7 @@ impl Catalog {
 
     /// Returns the mirror that holds exactly `range`.
     pub fn read_mirror(&self, range: VersionRange) -> Result<Option<Mirror>> {
-        let Some(hash) = self.store.chunks.read_reference(&self.get_reference_name(range))? else {
-            return Ok(None);
-        };
-        Ok(Some(Mirror { branch: self.store.history.get_nodes().get_object(&hash)?, hash }))
+        Mirror::read(&self.store, &self.get_reference_name(range))
     }
 
     fn list_ranges(&self) -> Result<Vec<VersionRange>> {

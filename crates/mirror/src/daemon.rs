@@ -6,8 +6,11 @@ use anabranch_base::ErrorCode;
 use anabranch_store::Lock;
 use anabranch_table::SchemaVersion;
 
+use crate::compaction::BackgroundCompactor;
 use crate::upgrade_builder::UpgradeBuilder;
-use crate::{MirrorStore, Mirrors, RemoteLog, Result, RunCache, VersionRange};
+use crate::{
+    MirrorError, MirrorStore, Mirrors, RemoteLog, Result, RunCache, VersionRange, Warning,
+};
 
 /// How long the daemon pauses when it cannot advance.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -21,8 +24,11 @@ pub struct FetchDaemon {
     version: SchemaVersion,
     /// Whether the remote has left `version`, so that no further entry of it can arrive.
     is_superseded: bool,
-    /// Tells the pulls at `version` to wait for this process.
+    /// Tells the pulls at `version` that this process advances and compacts their mirror.
     registration: Option<Lock>,
+    compactor: BackgroundCompactor,
+    /// The version before the last change of `version`, until its mirror has been checked for a tail.
+    left_version: Option<SchemaVersion>,
     next_batch_time: Instant,
     builder: UpgradeBuilder,
 }
@@ -35,6 +41,8 @@ impl FetchDaemon {
             version,
             is_superseded: false,
             registration: None,
+            compactor: BackgroundCompactor::default(),
+            left_version: None,
             next_batch_time: Instant::now(),
             builder: UpgradeBuilder::new(),
         }
@@ -48,16 +56,16 @@ impl FetchDaemon {
     /// Waits about a second at most for entries, and applies them. An unavailable remote and a
     /// full disk are not errors, because a later call can succeed.
     pub fn poll_remote(&mut self, store: &MirrorStore) -> Result<()> {
-        if let Some(delay) = self.next_batch_time.checked_duration_since(Instant::now()) {
-            // Meanwhile a pull does not wait for the daemon, and applies the entries of its own reply.
-            self.registration = None;
-            std::thread::sleep(delay);
-        }
+        std::thread::sleep(self.next_batch_time.saturating_duration_since(Instant::now()));
         match self.apply_next_entries(store) {
+            // The next call downloads the mirror again.
+            Err(MirrorError::WrongRows(cause)) => {
+                store.report_warning(&Warning::WrongRows(cause));
+                Ok(())
+            }
             Err(error)
                 if matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::DiskFull) =>
             {
-                self.registration = None;
                 std::thread::sleep(RETRY_INTERVAL);
                 Ok(())
             }
@@ -67,6 +75,7 @@ impl FetchDaemon {
 
     fn advance_version(&mut self, version: SchemaVersion) {
         if version > self.version {
+            self.left_version = Some(self.version);
             (self.version, self.is_superseded, self.registration) = (version, false, None);
         }
     }
@@ -80,6 +89,9 @@ impl FetchDaemon {
         if self.registration.is_none() {
             self.registration = mirrors.get_catalog().get_lock(range).register_daemon()?;
         }
+        // This precedes the request, because the tail must not wait for an unavailable remote.
+        let reference = mirrors.get_catalog().get_reference_name(range);
+        self.compactor.start_if_due(store, &reference, self.is_superseded);
         // Garbage collection waits for writers, so no guard is held while this waits for entries.
         let waited = mirrors.prepare_pull(range).ok().flatten().and_then(|mut pull| {
             pull.request.should_wait = !self.is_superseded;
@@ -93,6 +105,12 @@ impl FetchDaemon {
             None => mirrors.fetch_mirror(range)?,
         };
         drop(guard);
+        // Replaying the upgrade has compacted that mirror, but a download of the new one has not.
+        if let Some(range) = self.left_version.take().map(VersionRange::from_version)
+            && let Ok(Some(left)) = mirrors.get_catalog().read_mirror(range)
+        {
+            store.request_compaction(&left.branch);
+        }
         self.builder.follow_reply(&mirrors, &mirror.branch, &reply);
         let next = reply.chain.get(mirror.branch.get_version().0 as usize);
         self.is_superseded = next.is_some();

@@ -11,7 +11,7 @@ use anabranch_tree::TreeError;
 /// The result of an operation on mirrors or migration results.
 pub type Result<T, E = MirrorError> = std::result::Result<T, E>;
 
-/// A failed operation. Every mirror is still a verified state of its branch.
+/// A failed operation. It has published no state that it knew to be wrong.
 #[derive(Debug, thiserror::Error)]
 pub enum MirrorError {
     /// A file or a chunk cannot be read or written.
@@ -41,6 +41,9 @@ pub enum MirrorError {
     /// The reply to a request for the entries after this index has no answer to it.
     #[error("the remote did not answer the pull of the entries after {0}")]
     UnansweredPull(u64),
+    /// The rows of a mirror differ from the remote's, and the store has removed the branch's mirrors.
+    #[error("this host computed wrong rows, and the next pull downloads the remote's instead: {0}")]
+    WrongRows(String),
     /// The caller cancelled the migration to this version.
     #[error("migration {0} was aborted")]
     CancelledMigration(SchemaVersion),
@@ -67,6 +70,7 @@ impl MirrorError {
             Self::Remote(error) => error.get_code(),
             Self::Decode(error) => error.get_code(),
             Self::LostEntry(_) | Self::OtherDatabase(_) => ErrorCode::HistoryMismatch,
+            Self::WrongRows(_) => ErrorCode::Corrupt,
             Self::UnansweredPull(_) => ErrorCode::Internal,
             Self::CancelledMigration(_) => ErrorCode::Cancelled,
             Self::LowDiskSpace { .. } => ErrorCode::DiskFull,

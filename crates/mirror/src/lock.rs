@@ -13,8 +13,6 @@ use crate::{Mirror, Result};
 
 /// The least time without progress after which a writer is replaced.
 pub(crate) const MIN_WRITER_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a pull leaves the lock to a fetch daemon that neither holds it nor moves the mirror.
-const DAEMON_TIMEOUT: Duration = Duration::from_millis(25);
 const POLL_INTERVALS: RangeInclusive<Duration> =
     Duration::from_micros(400)..=Duration::from_millis(50);
 
@@ -44,7 +42,6 @@ pub(crate) struct WaitOptions {
     pub last_index: u64,
     /// The time without progress after which the writer is taken as paused.
     pub timeout: Duration,
-    pub yields_to_daemon: bool,
 }
 
 impl MirrorLock<'_> {
@@ -53,10 +50,19 @@ impl MirrorLock<'_> {
         Ok(self.store.try_polled_lock(&self.format_daemon_name())?)
     }
 
-    /// Returns whether another process is continuing `mirror`, or a fetch daemon is about to.
-    pub fn is_contended(&self, mirror: &Mirror) -> bool {
+    /// Returns whether a fetch daemon follows and compacts the mirror.
+    pub fn has_daemon(&self) -> bool {
         self.is_locked(&self.format_daemon_name())
-            || self.is_locked(&self.format_writer_name(mirror, 0))
+    }
+
+    /// Returns whether another process is continuing `mirror`.
+    pub fn has_writer(&self, mirror: &Mirror) -> bool {
+        self.is_locked(&self.format_writer_name(mirror, 0))
+    }
+
+    /// Takes the right to compact the mirror, unless another process has it.
+    pub fn try_acquire_compaction(&self) -> Result<Option<Lock>> {
+        Ok(self.store.try_polled_lock(&format!("{}-compaction", self.reference))?)
     }
 
     /// Takes the right to continue `mirror` after `replaced_count` writers have timed out on it.
@@ -77,16 +83,13 @@ impl MirrorLock<'_> {
         options: &WaitOptions,
         read_mirror: impl Fn() -> Result<Option<Mirror>>,
     ) -> Result<Option<(Mirror, Option<WriterLock>)>> {
-        let has_daemon = options.yields_to_daemon && self.is_locked(&self.format_daemon_name());
         let is_finished = |mirror: &Mirror| mirror.get_last_index() >= options.last_index;
-        let (mut progress_time, mut activity_time) = (Instant::now(), Instant::now());
+        let mut progress_time = Instant::now();
         let (mut mirror, mut replaced_count, mut known_hash) = (expected.clone(), 0, None);
         poll_until_some(POLL_INTERVALS, || {
             let mut lock = None;
-            if self.is_locked(&self.format_writer_name(&mirror, replaced_count)) {
-                activity_time = Instant::now();
-            } else if !is_finished(&mirror)
-                && (!has_daemon || activity_time.elapsed() >= DAEMON_TIMEOUT)
+            if !is_finished(&mirror)
+                && !self.is_locked(&self.format_writer_name(&mirror, replaced_count))
             {
                 lock = self.try_acquire(&mirror, replaced_count)?;
             }
@@ -102,8 +105,7 @@ impl MirrorLock<'_> {
             // This read follows the lock, because the previous writer moves the mirror last.
             let Some(latest) = read_mirror()? else { return Ok(Some(None)) };
             if latest.get_last_index() != mirror.get_last_index() {
-                (lock, replaced_count) = (None, 0);
-                (progress_time, activity_time) = (Instant::now(), Instant::now());
+                (lock, replaced_count, progress_time) = (None, 0, Instant::now());
             }
             if lock.is_some() || is_finished(&latest) {
                 return Ok(Some(Some((latest, lock))));

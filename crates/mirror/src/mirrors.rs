@@ -13,6 +13,7 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, EntryReference, HistoryError};
 use anabranch_protocol::{PullRequest, SyncReply, SyncRequest};
 use anabranch_table::SchemaVersion;
+use anabranch_tree::DeltaScope;
 
 use crate::catalog::list_all_hashes;
 use crate::lock::{MIN_WRITER_TIMEOUT, WaitOptions};
@@ -28,7 +29,9 @@ const UPGRADE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// More entries than this are downloaded only by the mirror's writer, and so once for a store.
 const MAX_REPLY_ENTRY_COUNT: u64 = 1000;
-/// The same limit while another process advances the mirror. Applying this few entries is as fast as
+/// The same limit with a fetch daemon, which is further behind only while it catches up.
+const MAX_FOLLOWED_REPLY_ENTRY_COUNT: u64 = 256;
+/// The same limit while another pull advances the mirror. Applying this few entries is as fast as
 /// waiting for that process.
 const MAX_CONTENDED_REPLY_ENTRY_COUNT: u64 = 3;
 
@@ -36,7 +39,7 @@ const MAX_CONTENDED_REPLY_ENTRY_COUNT: u64 = 3;
 pub struct Mirrors {
     catalog: Catalog,
     remote: RemoteLog,
-    /// Whether the caller is the fetch daemon, which other pulls wait for.
+    /// Whether the caller is the fetch daemon.
     pub(crate) is_daemon: bool,
 }
 
@@ -47,6 +50,8 @@ pub struct PreparedPull {
     /// Its chunks may be collected during the round trip, so they are not read.
     start: Mirror,
     range: VersionRange,
+    /// Whether a fetch daemon followed the mirror before the request.
+    has_daemon: bool,
 }
 
 impl Mirrors {
@@ -86,9 +91,15 @@ impl Mirrors {
     }
 
     fn prepare_pull_from(&self, start: Mirror, range: VersionRange) -> PreparedPull {
-        let is_contended = !self.is_daemon && self.catalog.get_lock(range).is_contended(&start);
-        let max_entry_count =
-            if is_contended { MAX_CONTENDED_REPLY_ENTRY_COUNT } else { MAX_REPLY_ENTRY_COUNT };
+        let has_daemon = self.has_daemon(range);
+        let max_entry_count = match has_daemon {
+            _ if self.is_daemon => MAX_REPLY_ENTRY_COUNT,
+            true => MAX_FOLLOWED_REPLY_ENTRY_COUNT,
+            false if self.catalog.get_lock(range).has_writer(&start) => {
+                MAX_CONTENDED_REPLY_ENTRY_COUNT
+            }
+            false => MAX_REPLY_ENTRY_COUNT,
+        };
         let request = PullRequest {
             after: start.branch.get_tip(),
             max_version: Some(range.newest),
@@ -97,7 +108,13 @@ impl Mirrors {
             should_wait: false,
             build: None,
         };
-        PreparedPull { request, start, range }
+        PreparedPull { request, start, range, has_daemon }
+    }
+
+    fn has_daemon(&self, range: VersionRange) -> bool {
+        self.is_daemon
+            || self.get_store().tail_policy.assumes_daemon
+            || self.catalog.get_lock(range).has_daemon()
     }
 
     /// Returns a mirror with the entries that `reply` has or announces. It applies them unless
@@ -267,14 +284,15 @@ impl Mirrors {
             timeout: MIN_WRITER_TIMEOUT
                 + ENTRY_TIMEOUT * u32::try_from(entry_count).unwrap_or(u32::MAX)
                 + UPGRADE_TIMEOUT * upgrade_count,
-            yields_to_daemon: pulled.blocks.is_empty() && entry_count > 0 && !self.is_daemon,
         };
         let acquired = self.catalog.get_lock(range).acquire(start, &options, read_mirror)?;
         let Some((mut mirror, lock)) = acquired else { return Ok(None) };
         let irreproducible_versions = &reply.irreproducible_versions;
         if mirror.get_last_index() < pulled.last_index {
             let tip = mirror.branch.get_tip();
-            let writer = MirrorWriter { mirrors: self, range, irreproducible_versions, lock };
+            let has_daemon = pull.has_daemon;
+            let writer =
+                MirrorWriter { mirrors: self, range, irreproducible_versions, lock, has_daemon };
             mirror = match writer.apply_pull(mirror, pulled) {
                 Err(error) if error.get_code() != ErrorCode::Unavailable => {
                     // The entries of the reply cannot continue another history.
@@ -288,6 +306,9 @@ impl Mirrors {
         }
         if !self.is_entry_confirmed(mirror.branch.get_tip(), pull, reply)? {
             return self.catalog.remove_all().map(|()| None);
+        }
+        if !pull.has_daemon {
+            self.get_store().request_compaction(&mirror.branch);
         }
         self.release_unused_versions(mirror, range, irreproducible_versions).map(Some)
     }
@@ -370,6 +391,13 @@ impl Mirrors {
         if !mirror.branch.contains_entry(history.get_nodes(), &entry)? {
             return Err(MirrorError::LostEntry(entry));
         }
+        // An eager edit would compact the tail.
+        let history = match mirror.branch.has_deltas() {
+            true => {
+                history.with_nodes(&history.get_nodes().with_deferred_edits(DeltaScope::Shared))
+            }
+            false => history.clone(),
+        };
         Mirror::write(self.get_store(), &history.rewind(&mirror.branch, entry.index)?)
     }
 }

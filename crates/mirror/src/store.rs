@@ -2,11 +2,12 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use anabranch_history::History;
+use anabranch_history::{Branch, History};
 use anabranch_store::DiskStore;
 
-use crate::{LazySource, Progress, ProgressCallback, Warning, WarningCallback};
+use crate::{LazySource, Progress, ProgressCallback, TailPolicy, Warning, WarningCallback};
 
 const SCRATCH_DIRECTORY: &str = "scratch";
 
@@ -21,6 +22,11 @@ pub struct MirrorStore {
     pub local_source: Option<Arc<DiskStore>>,
     /// Present if the store belongs to a lazy clone. `history` then also reads the remote's chunks.
     pub lazy_source: Option<Arc<LazySource>>,
+    /// When mirrors defer entries, and when they are compacted.
+    pub tail_policy: TailPolicy,
+    /// A pull sets this if it leaves a tail that no fetch daemon compacts. Its owner then starts
+    /// [`crate::compact_mirrors`] in the background. Without it, such a pull leaves no tail.
+    pub compaction_request: Option<Arc<AtomicBool>>,
     /// Receives progress reports.
     pub progress: Option<ProgressCallback>,
     /// Receives warnings.
@@ -28,6 +34,18 @@ pub struct MirrorStore {
 }
 
 impl MirrorStore {
+    /// Returns whether [`Self::compaction_request`] is set.
+    pub fn has_compaction_request(&self) -> bool {
+        self.compaction_request.as_ref().is_some_and(|request| request.load(Ordering::Acquire))
+    }
+
+    /// Asks the store's owner for a background compaction if the mirror `branch` has a tail.
+    pub(crate) fn request_compaction(&self, branch: &Branch) {
+        if let Some(request) = self.compaction_request.as_ref().filter(|_| branch.has_deltas()) {
+            request.store(true, Ordering::Release);
+        }
+    }
+
     pub(crate) fn report_progress(&self, phase: &str, done: u64, total: u64) {
         if let Some(callback) = &self.progress {
             callback(&Progress { phase: phase.to_owned(), done, total });

@@ -221,10 +221,11 @@ impl BuildJob {
         let mirrors = Mirrors::open(&store, self.remote.clone())?;
         let range = VersionRange::from_version(SchemaVersion(self.target.version.0 - 1));
         let Some(mirror) = mirrors.get_catalog().read_mirror(range)? else { return Ok(false) };
-        let input = store.history.get_head(&mirror.branch)?;
-        if !is_large(&input) {
+        if !is_large(&store.history.get_head(&mirror.branch)?) {
             return Ok(false);
         }
+        let Some(mirror) = mirrors.compact_mirror(range)? else { return Ok(false) };
+        let input = store.history.get_head(&mirror.branch)?;
         let Some(plan) = self.find_plan(&mirror.branch)? else { return Ok(false) };
         if !RunCache::has_started(&store, &plan)? {
             require_free_space(&store, plan.count_input_rows(&input) * BYTES_PER_ROW)?;

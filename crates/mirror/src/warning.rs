@@ -33,6 +33,15 @@ pub enum Warning {
         /// The error that ended the build.
         cause: String,
     },
+    /// The rows that the store or the clone had since the last compaction differ from the remote's.
+    /// The cause is a bug or faulty hardware.
+    #[error(
+        "recent reads may have returned wrong rows, which a pull replaces by the remote's: {0}"
+    )]
+    WrongRows(String),
+    /// The fetch daemon could not compact its mirror. It tries again.
+    #[error("cannot compact the store's mirror: {0}")]
+    CompactionFailed(String),
     /// A statement of a migration could not give the clone's local tables all of its rows.
     #[error("the local tables may lack rows: {0}")]
     IncompleteLocalTables(String),

@@ -1,14 +1,22 @@
 //! Applies log entries to a mirror.
 
+use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Entry, HistoryError};
 use anabranch_protocol::{EntryBlock, Pulled};
 use anabranch_table::SchemaVersion;
+use anabranch_tree::DeltaScope;
 
 use crate::lock::WriterLock;
+use crate::mismatch::reject_wrong_rows;
+use crate::tail::Tail;
 use crate::{Mirror, MirrorError, Mirrors, Result, RunCache, VersionRange, Warning};
 
 /// The number of entries that are applied and persisted together.
 const BATCH_ENTRY_COUNT: usize = 20_000;
+
+/// The fewest commits for which a pull without a fetch daemon requests a background compaction.
+/// Applying fewer costs about as much as starting a process.
+const MIN_REQUESTED_COUNT: u64 = 32;
 
 /// The process that currently advances the mirror of `range`.
 pub(crate) struct MirrorWriter<'a> {
@@ -18,6 +26,8 @@ pub(crate) struct MirrorWriter<'a> {
     pub irreproducible_versions: &'a [SchemaVersion],
     /// `None` if another writer has reached the same entry.
     pub lock: Option<WriterLock>,
+    /// Whether a fetch daemon compacts the mirror.
+    pub has_daemon: bool,
 }
 
 impl MirrorWriter<'_> {
@@ -68,11 +78,10 @@ impl MirrorWriter<'_> {
             entries.chunk_by(|left, right| left.upgrades.is_empty() && right.upgrades.is_empty())
         {
             if group[0].upgrades.is_empty() {
-                branch = history.apply_and_write_entries(&branch, group)?;
+                branch = self.append_entries(&branch, group)?;
                 continue;
             }
-            // The mirror of the old version ends here.
-            branch = self.mirrors.get_catalog().publish_branch(&branch)?.branch;
+            branch = self.publish_migration_input(&branch)?;
             branch = match self.apply_upgrade(&branch, &group[0])? {
                 Ok(upgraded) => upgraded,
                 warning => return Ok(warning),
@@ -80,6 +89,46 @@ impl MirrorWriter<'_> {
             branch.release_versions_below(self.range.oldest.min(branch.get_version()));
         }
         Ok(Ok(history.refresh_runs(&branch)?))
+    }
+
+    /// Returns `branch` with `entries`, none of which is an upgrade. They extend its tail if a
+    /// background compaction follows and the tail stays within its limits.
+    fn append_entries(&self, branch: &Branch, entries: &[Entry]) -> Result<Branch> {
+        let (catalog, store) = (self.mirrors.get_catalog(), self.mirrors.get_store());
+        let reference = catalog.get_reference_name(VersionRange::from_branch(branch));
+        let (history, policy, had_tail) = (&store.history, &store.tail_policy, branch.has_deltas());
+        let commit_count = entries.iter().map(|entry| entry.commits.len() as u64).sum();
+        let may_defer = self.has_daemon
+            || store.compaction_request.is_some()
+                && (had_tail || commit_count >= MIN_REQUESTED_COUNT);
+        let append = || -> Result<Branch> {
+            if !(had_tail || may_defer && policy.admits_commits(commit_count)) {
+                return Ok(history.apply_and_write_entries(branch, entries)?);
+            }
+            let appended = match history.defer_entries(branch, entries, DeltaScope::Shared) {
+                // A wrong delta can make a later entry inapplicable.
+                Err(error) if had_tail && error.get_code() == ErrorCode::Corrupt => {
+                    return Err(history.verify_head(branch).err().unwrap_or(error).into());
+                }
+                appended => appended?,
+            };
+            if !may_defer
+                || policy.is_exceeded(&Tail::measure(store, &reference, branch, &appended))
+            {
+                return Ok(history.compact_branch(&appended)?);
+            }
+            Ok(appended)
+        };
+        append().map_err(|error| match had_tail {
+            true => reject_wrong_rows(store, &reference, branch, error),
+            false => error,
+        })
+    }
+
+    /// Publishes `branch` as the last mirror of its version, and returns it without deltas.
+    fn publish_migration_input(&self, branch: &Branch) -> Result<Branch> {
+        let mirror = self.mirrors.get_catalog().publish_branch(branch)?;
+        Ok(self.mirrors.compact_state(mirror)?.branch)
     }
 
     /// Returns `branch` with the upgrade `entry`, or the reason to copy the remote's trees instead.

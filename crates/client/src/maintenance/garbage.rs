@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
-use anabranch_mirror::{RunCache, remove_mirrors, remove_superseded_mirrors};
+use anabranch_mirror::{RunCache, compact_mirrors, remove_mirrors, remove_superseded_mirrors};
 use anabranch_store::{ChunkStore, GcOptions, Pin};
 
 use crate::storage::{
@@ -93,7 +93,13 @@ fn collect_stores(
     require_visible_owner(&stores)?;
     require_sole_owner(&stores)?;
     if !options.dry_run {
-        release_unused_caches(&stores.reopen(storage.get_options())?, lease_timeout)?;
+        let stores = stores.reopen(storage.get_options())?;
+        release_unused_caches(&stores, lease_timeout)?;
+        match compact_mirrors(&stores.mirror_store) {
+            // The collection may free the space that the next compaction needs.
+            Err(error) if error.get_code() == ErrorCode::DiskFull => {}
+            result => result?,
+        }
     }
     let read_roots = || storage.get_state_file().read_roots();
     let mut report = GarbageReport::default();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use anabranch_history::{Branch, Commit, Parent};
 use anabranch_mirror::{Downloader, MirrorStore, MissingHistory};
 use anabranch_table::{Snapshot, TableId, TableTrees};
-use anabranch_tree::{Direction, Tree};
+use anabranch_tree::{Direction, LayeredTree, Tree};
 
 use super::sources::{Base, SourceFinder, is_permanent};
 use crate::Result;
@@ -41,7 +41,12 @@ pub(super) fn rebuild_on(finder: &SourceFinder, update: &mut Update, base: &Base
     merge_into_state(update, finder.connections, &base.mirror, base.source.clone())?;
     if let Some(tables) = tables.filter(|tables| !tables.is_empty()) {
         let old_rows = match old_clean.is_placeholder() {
-            true => Snapshot::default(),
+            // The lost head was a mirror. A download restores its trees only if they had no deltas.
+            true => {
+                let find_layers = |tree: &LayeredTree| tree.get_shared_layers().unwrap_or_default();
+                let tables = tables.iter().map(|(&id, trees)| (id, trees.map_trees(find_layers)));
+                Snapshot { tables: tables.collect(), ..Snapshot::default() }
+            }
             false => update.get_history().get_head(&old_clean)?,
         };
         restore_edited_tables(update, tables, &old_rows)?;

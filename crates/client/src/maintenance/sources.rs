@@ -46,7 +46,8 @@ impl SourceFinder<'_> {
         self.connections.get_anonymous_branch(self.stores, self.state, source.clone())
     }
 
-    /// Returns the state of `source` at `entry`, when its newest version was `version`.
+    /// Returns the state of `source` at `entry`, when its newest version was `version`. It has no
+    /// deltas, because the clone's bulk writes refer to the chunks of its canonical trees.
     pub fn load_state(
         &self,
         source: Option<&Upstream>,
@@ -58,7 +59,8 @@ impl SourceFinder<'_> {
             return Ok(Mirror::write(&self.stores.mirror_store, &Branch::default())?);
         };
         let mut remote = self.connect_to_log_with(source, entry)?;
-        Ok(remote.open_mirrors(self.stores)?.load_state(entry, version, missing)?)
+        let mirrors = remote.open_mirrors(self.stores)?;
+        Ok(mirrors.compact_state(mirrors.load_state(entry, version, missing)?)?)
     }
 
     /// Fails before any download unless the log of `source` has `entry`.
@@ -117,9 +119,7 @@ impl SourceFinder<'_> {
             {
                 let missing = MissingHistory { first_index, ..MissingHistory::default() };
                 let missing = missing.with_held_versions(branch);
-                match mirrors
-                    .load_state(branch.get_tip(), branch.get_version(), missing)
-                    .map_err(Error::from)
+                match self.load_state(Some(source), branch.get_tip(), branch.get_version(), missing)
                 {
                     // The rows are still restored.
                     Err(error) if is_permanent(&error) => {}

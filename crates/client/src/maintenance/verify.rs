@@ -1,7 +1,7 @@
 //! Checks the chunks, rows, indexes and constraints of a clone.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::Branch;
+use anabranch_history::{Branch, HistoryError};
 use anabranch_store::StateFile;
 use anabranch_table::{RootHash, Snapshot};
 use anabranch_tree::NodeStore;
@@ -80,6 +80,7 @@ pub(super) fn verify_stores(stores: &Stores, state_file: &StateFile) -> Result<V
         let message = format!("the stored rows are invalid: {violation}");
         return Err(Error::refuse(ErrorCode::Corrupt, message));
     }
+    verify_published_rows(&workspace)?;
     // Against `unchecked`, every row of a table with CHECK constraints is new.
     let mut unchecked = snapshot.clone();
     unchecked
@@ -94,6 +95,20 @@ pub(super) fn verify_stores(stores: &Stores, state_file: &StateFile) -> Result<V
         is_repaired: false,
         is_partial: false,
     })
+}
+
+/// Fails unless the rows under the clone's own work have the root hash that the remote has recorded.
+fn verify_published_rows(workspace: &Workspace) -> Result<()> {
+    let (history, head) = (workspace.get_history(), workspace.get_head());
+    match history.rewind(head, workspace.state.branch.published.index) {
+        // The clone has released the version since, or a repair has shortened its log.
+        Err(
+            HistoryError::VersionNotHeld(_)
+            | HistoryError::RetiredVersion(_)
+            | HistoryError::EntryNotHeld(_),
+        ) => Ok(()),
+        published => Ok(history.verify_head(&published?)?),
+    }
 }
 
 /// Fails if a row that differs from `checked` to `rows` violates a constraint.

@@ -24,12 +24,17 @@ impl CollectionScheduler {
     /// A failure here only postpones the collection, so it is not an error of the write that has
     /// already succeeded.
     pub fn start_if_due(&self, storage: &CloneStorage, stores: &Stores) {
-        let is_due =
-            || stores.list_stores().any(|store| store.should_collect_garbage().unwrap_or(false));
+        let request = &stores.mirror_store.compaction_request;
+        let is_due = || {
+            request.as_ref().is_some_and(|request| request.swap(false, Ordering::AcqRel))
+                || stores.list_stores().any(|store| store.should_collect_garbage().unwrap_or(false))
+        };
         match &self.collector {
             GarbageCollector::External(start) if is_due() => start(storage.get_directory()),
             GarbageCollector::Thread
-                if is_due() && !self.is_thread_running.swap(true, Ordering::AcqRel) =>
+                if !self.is_thread_running.load(Ordering::Acquire)
+                    && is_due()
+                    && !self.is_thread_running.swap(true, Ordering::AcqRel) =>
             {
                 let (storage, is_running) = (storage.clone(), Arc::clone(&self.is_thread_running));
                 std::thread::spawn(move || {

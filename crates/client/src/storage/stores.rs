@@ -17,7 +17,7 @@ use anabranch_store::{
 };
 use anabranch_tree::{BulkContext, DeltaScope, NodeStore, PathFetcher};
 
-use crate::{Options, Result};
+use crate::{GarbageCollector, Options, Result};
 
 pub(super) const STORE_DIRECTORY: &str = "store";
 
@@ -121,6 +121,11 @@ impl Stores {
                 history: History::new(context),
                 local_source: private,
                 lazy_source,
+                tail_policy: options.tail_policy,
+                compaction_request: match options.garbage_collector {
+                    GarbageCollector::Manual => None,
+                    _ => Some(Arc::default()),
+                },
                 progress: options.progress.clone(),
                 warnings: options.warnings.clone(),
             },

@@ -172,7 +172,8 @@ impl Update {
         if has_released_version {
             release_version(&workspace.stores, oldest_version, storage.get_options().lease_timeout);
         }
-        if has_grown_stores || has_released_version {
+        let has_request = workspace.stores.mirror_store.has_compaction_request();
+        if has_grown_stores || has_released_version || has_request {
             storage.collect_garbage_if_due(&workspace.stores);
         }
         Ok(())

@@ -249,6 +249,7 @@ impl Migrator<'_> {
             mirrors.fetch_published_run(source, self.plan, &previous)?;
             return Ok(previous);
         }
+        let previous = mirrors.compact_state(previous)?;
         let index = previous.branch.get_tip().index + 1;
         for entry in mirrors.get_remote_log().fetch_entries(index, index)? {
             cache.apply_upgrade(&previous.branch, &entry, &[previous.hash])?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anabranch_client::{
     CloneRequest, CommitId, ConflictPolicy, ErrorCode, GarbageCollector, MigrateReport,
     MigrationFile, MigrationSource, Options, PushOptions, Repository, Result, ResultSet, RootHash,
-    SchemaVersion, ScriptOptions, ScriptReport, SyncReport, UpgradeMode, Value,
+    SchemaVersion, ScriptOptions, ScriptReport, SyncReport, TailPolicy, UpgradeMode, Value,
 };
 use anabranch_server::Limits;
 use anabranch_server::testing::{LONG_SILENCE_TIMEOUT, TestCluster, create_test_directory};
@@ -102,6 +102,9 @@ pub struct Remote {
     pub shares_store: bool,
     /// The kind of new clones. By default that of [`CLONE_KIND`].
     pub clone_kind: CloneKind,
+    /// Whether pulls leave deltas, as they do beside a fetch daemon. `ANABRANCH_TEST_TAILS` sets it
+    /// for all tests.
+    pub keeps_tails: bool,
 }
 
 impl Remote {
@@ -139,6 +142,7 @@ impl Remote {
             migrations: create_migrations(migrations),
             shares_store: false,
             clone_kind: CLONE_KIND.get(),
+            keeps_tails: std::env::var_os("ANABRANCH_TEST_TAILS").is_some(),
         };
         let founder = remote.init("founder");
         founder.migrate_to(1);
@@ -194,6 +198,7 @@ impl Remote {
             retry_timeout: Some(Duration::from_secs(60)),
             silence_timeout: Some(LONG_SILENCE_TIMEOUT),
             garbage_collector: GarbageCollector::Manual,
+            tail_policy: TailPolicy { assumes_daemon: self.keeps_tails, ..TailPolicy::default() },
             warnings: Some(std::sync::Arc::new(|warning| panic!("unexpected warning: {warning}"))),
             ..Options::default()
         }

@@ -5,6 +5,7 @@
 //! store catches up with a week of commits.
 
 mod backlog;
+pub mod mirror;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering};

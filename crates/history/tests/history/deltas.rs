@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use anabranch_history::{Branch, History};
+use anabranch_base::Record;
+use anabranch_history::{Branch, History, HistoryError};
 use anabranch_sql::{Engine, ResultSet, Statement, Transaction};
 use anabranch_store::MemoryStore;
 use anabranch_table::{Row, RowChange};
@@ -118,6 +119,65 @@ fn queries_commits_merges_and_diffs_over_deltas_equal_those_over_canonical_trees
     }
     let counts = [conflict_count, bulk_count, layered_count];
     assert!(counts.iter().all(|&count| count >= 10), "{counts:?}");
+}
+
+#[test]
+fn replay_over_deltas_verifies_the_root_hash() {
+    let start = populate(crate::fixture::create_history(), 300);
+    let remote = start.execute("UPDATE t SET b = 'first' WHERE id = 2");
+    let entry = remote.branch.get_entry(remote.history.get_nodes(), remote.branch.get_tip().index);
+    let (entries, layered) = ([entry.unwrap()], start.with_deferred_edits(DeltaScope::Shared));
+    layered.history.apply_entries(&layered.branch, &entries).unwrap();
+
+    // This branch has the log of `start` and another row.
+    let wrong = layered.execute("UPDATE t SET b = 'wrong' WHERE id = 4").branch;
+    let encode_head =
+        |branch| anabranch_base::encode(&start.history.get_head(branch).unwrap().tables);
+    start.history.get_nodes().put_object(&wrong, &[]).unwrap();
+    let (record, head) = (layered.branch.to_record(), encode_head(&layered.branch));
+    let offset = record.windows(head.len()).position(|window| window == head).unwrap();
+    let record = [&record[..offset], &encode_head(&wrong), &record[offset + head.len()..]].concat();
+    start.history.get_nodes().put_object(&layered.branch, &[]).unwrap();
+    let wrong = Branch::from_record(&record).unwrap();
+
+    let deferred = start.history.defer_entries(&wrong, &entries, DeltaScope::Shared).unwrap();
+    for result in
+        [layered.history.apply_entries(&wrong, &entries), start.history.compact_branch(&deferred)]
+    {
+        assert!(matches!(result, Err(HistoryError::HashMismatch { .. })), "{result:?}");
+    }
+}
+
+#[test]
+fn edits_during_a_compaction_move_onto_its_trees() {
+    for seed in 0..12 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut remote = populate(crate::fixture::create_history().with_bulk_row_count(60), 300);
+        let (history, mut mirror) = (remote.history.clone(), remote.branch.clone());
+        let nodes = &history.get_nodes().with_deferred_edits(DeltaScope::Shared);
+        let mut compaction = None;
+        for step in 0..40 {
+            remote = remote.execute(&generate_write(random, step));
+            let entry = remote.branch.get_entry(nodes, remote.branch.get_tip().index).unwrap();
+            mirror = history.defer_entries(&mirror, &[entry], DeltaScope::Shared).unwrap();
+            compaction = match compaction {
+                _ if random.random_ratio(3, 4) => compaction,
+                None => Some((mirror.clone(), history.compact_branch(&mirror).unwrap())),
+                Some((source, compacted)) => {
+                    mirror = mirror.move_edits(nodes, &source, &compacted).unwrap();
+                    assert_eq!(mirror.get_compacted_log(), compacted.get_compacted_log());
+                    None
+                }
+            };
+            let compacted = history.compact_branch(&mirror).unwrap();
+            assert!(!compacted.has_deltas());
+            assert_eq!(
+                compacted.to_record(),
+                remote.branch.to_record(),
+                "seed {seed}, step {step}"
+            );
+        }
+    }
 }
 
 fn list_canonical_layers(branch: &Branch) -> Vec<Tree> {

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use anabranch_store::ChunkHash;
 
-use super::LayeredTree;
 use super::block::Entry;
+use super::delta::DeltaLink;
 use super::filter::{KeyHash, may_contain};
 use super::merge::MergedDeltas;
+use super::{Change, LayeredTree};
 use crate::apply::{Bounds, Edit};
 use crate::chunker::Chunker;
+use crate::diff::Difference;
 use crate::error::Result;
 use crate::node_store::{CachePolicy, NodeStore};
 use crate::tree::Tree;
@@ -20,12 +22,12 @@ const HASH_BATCH_LENGTH: usize = 256;
 impl LayeredTree {
     /// Returns the canonical tree of the entries. Its new nodes are treated as in [`Tree::apply`].
     pub fn compact(&self, nodes: &NodeStore) -> Result<Tree> {
-        self.check_length(self.canonical.apply(nodes, &self.list_edits(nodes)?)?)
+        self.check_length(self.canonical.apply(nodes, &list_edits(nodes, self.get_deltas())?)?)
     }
 
     /// Returns the root hash of [`LayeredTree::compact`], without keeping or writing new nodes.
     pub fn compute_root_hash(&self, nodes: &NodeStore) -> Result<Option<ChunkHash>> {
-        let edits = self.list_edits(nodes)?;
+        let edits = list_edits(nodes, self.get_deltas())?;
         if edits.is_empty() {
             return Ok(self.canonical.root_hash());
         }
@@ -40,20 +42,24 @@ impl LayeredTree {
     }
 
     /// Returns the same entries as edits of `new_base`, which has the entries of `old_base`. If this
-    /// tree has the canonical layer of `old_base`, the result does not depend on that layer.
+    /// tree has the canonical layer and the shared deltas of `old_base`, it reads none of those and the
+    /// result does not depend on them.
     pub fn replace_base(
         &self,
         nodes: &NodeStore,
         old_base: &Self,
         new_base: &Self,
     ) -> Result<Self> {
-        if self.canonical != old_base.canonical {
+        let old_deltas = old_base.get_deltas();
+        let shared_count = old_base.get_shared_layers().map_or(0, |it| it.get_delta_count());
+        if self.canonical != old_base.canonical || self.count_shared_deltas(old_base) < shared_count
+        {
             return Ok(self.clone());
         }
-        let edits = self.list_edits(nodes)?.into_iter();
+        let edits = list_edits(nodes, &self.get_deltas()[shared_count..])?.into_iter();
         let mut values: BTreeMap<_, _> = edits.map(|edit| (edit.key, edit.value)).collect();
         let mut entries =
-            MergedDeltas::load(nodes, old_base.get_deltas())?.select_all_keys(nodes)?;
+            MergedDeltas::load(nodes, &old_deltas[shared_count..])?.select_all_keys(nodes)?;
         while let Some(entry) = entries.read_entry(nodes)? {
             if !values.contains_key(entry.key()) {
                 let value = if entry.existed { self.get(nodes, entry.key())? } else { None };
@@ -69,6 +75,20 @@ impl LayeredTree {
         new_base.apply(nodes, &edits)
     }
 
+    /// Returns the same entries as edits of `new_base`, which has the entries of `old_base`. Unlike
+    /// [`Self::replace_base`], its cost follows only the deltas that this tree does not share with
+    /// `old_base`. A tree with another canonical layer is returned as it is.
+    pub fn move_edits(&self, nodes: &NodeStore, old_base: &Self, new_base: &Self) -> Result<Self> {
+        if self.canonical != old_base.canonical {
+            return Ok(self.clone());
+        }
+        let changes = old_base.diff(nodes, self).map(|difference| {
+            let Difference { key, before, after } = difference?;
+            Ok(Change { edit: Edit { key, value: after }, existed: before.is_some() })
+        });
+        new_base.apply_changes(nodes, &changes.collect::<Result<Vec<_>>>()?)
+    }
+
     /// Returns the first `max_count` keys that the deltas edit.
     pub fn list_edited_keys(
         &self,
@@ -78,15 +98,6 @@ impl LayeredTree {
         let mut entries = MergedDeltas::load(nodes, self.get_deltas())?.select_all_keys(nodes)?;
         let entries = std::iter::from_fn(|| entries.read_entry(nodes).transpose());
         entries.take(max_count).map(|entry| Ok(entry?.share_key())).collect()
-    }
-
-    fn list_edits(&self, nodes: &NodeStore) -> Result<Vec<Edit>> {
-        let mut entries = MergedDeltas::load(nodes, self.get_deltas())?.select_all_keys(nodes)?;
-        let mut edits = Vec::new();
-        while let Some(entry) = entries.read_entry(nodes)? {
-            edits.push(Edit { key: entry.share_key(), value: entry.share_value() });
-        }
-        Ok(edits)
     }
 
     fn check_length(&self, compacted: Tree) -> Result<Tree> {
@@ -126,4 +137,14 @@ impl LayeredTree {
         }
         Ok(())
     }
+}
+
+/// Returns the net edits of `deltas`, in key order.
+fn list_edits(nodes: &NodeStore, deltas: &[DeltaLink]) -> Result<Vec<Edit>> {
+    let mut entries = MergedDeltas::load(nodes, deltas)?.select_all_keys(nodes)?;
+    let mut edits = Vec::new();
+    while let Some(entry) = entries.read_entry(nodes)? {
+        edits.push(Edit { key: entry.share_key(), value: entry.share_value() });
+    }
+    Ok(edits)
 }

@@ -60,7 +60,7 @@ impl LayeredTree {
         Ok(self.len() == other.len() && self.diff(nodes, other).next().transpose()?.is_none())
     }
 
-    fn count_shared_deltas(&self, other: &Self) -> usize {
+    pub(super) fn count_shared_deltas(&self, other: &Self) -> usize {
         if self.canonical != other.canonical {
             return 0;
         }

@@ -90,6 +90,12 @@ impl LayeredTree {
         &self.canonical
     }
 
+    /// Returns this tree without its private deltas, or `None` if it has no shared ones.
+    pub fn get_shared_layers(&self) -> Option<Self> {
+        let links = self.get_deltas().iter().take_while(|link| link.scope == DeltaScope::Shared);
+        Some(self.with_deltas(links.cloned().collect())).filter(|tree| tree.deltas.is_some())
+    }
+
     /// Returns the number of deltas, each of which a read consults.
     pub fn get_delta_count(&self) -> usize {
         self.get_deltas().len()

@@ -12,6 +12,7 @@ mod push_marks;
 mod random_histories;
 mod remote_scripts;
 mod restored_databases;
+mod tails;
 
 use anabranch_client::{
     ErrorCode, MigrationSource, PushOptions, Result, SchemaVersion, ScriptOptions,

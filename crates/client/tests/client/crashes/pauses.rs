@@ -12,7 +12,7 @@ use crate::support::{INCREMENT, Remote, TRACKER_ROWS, format_event_insert};
 
 /// Runs `operation` in a new process, and `other` to its end while all threads of that process
 /// are paused after `step` writes, syncs and directory changes.
-fn run_while_paused(
+pub fn run_while_paused(
     host: &Host,
     step: u64,
     operation: impl FnOnce(&Host) -> Result<()> + Send,

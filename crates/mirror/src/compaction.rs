@@ -1,0 +1,182 @@
+//! Compacts and verifies the tails of mirrors, while other processes extend them.
+//!
+//! A compaction builds the canonical trees of one state without any writer's lock. It then moves the
+//! later edits onto those trees, which changes no row, and replaces the mirror. A crash at any step
+//! leaves the old mirror or the new one, and chunks for the garbage collector.
+
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anabranch_history::Branch;
+use anabranch_store::{BulkPriority, ChunkStore, poll_until_some};
+use anabranch_tree::{DeltaScope, NodeStore};
+
+use crate::catalog::REFERENCE_PREFIX;
+use crate::lock::{MIN_WRITER_TIMEOUT, MirrorLock, WaitOptions};
+use crate::mismatch::reject_wrong_rows;
+use crate::tail::Tail;
+use crate::{Mirror, MirrorError, MirrorStore, Mirrors, Result, VersionRange, Warning};
+
+/// The time that another process's compaction gets for each edit, before it is taken as paused.
+const EDIT_TIMEOUT: Duration = Duration::from_micros(100);
+const POLL_INTERVALS: std::ops::RangeInclusive<Duration> =
+    Duration::from_millis(1)..=Duration::from_millis(50);
+/// The time from a failed background compaction to the next.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// The nodes that a compaction reads twice are those near the root and where two parts meet.
+const CACHE_SIZE: usize = 32 << 20;
+
+/// Compacts the mirrors of `store` that no fetch daemon follows, at low priority.
+pub fn compact_mirrors(store: &MirrorStore) -> Result<()> {
+    for (reference, _) in store.chunks.list_references(REFERENCE_PREFIX)? {
+        let compactor = Compactor::new(store, reference);
+        // A damaged mirror is left to the repair.
+        let mirror = Mirror::read(store, &compactor.lock.reference).ok().flatten();
+        if mirror.is_some_and(|it| it.branch.has_deltas()) && !compactor.lock.has_daemon() {
+            compactor.compact_in_background()?;
+        }
+    }
+    Ok(())
+}
+
+impl Mirrors {
+    /// Compacts the stored mirror of `range`, and returns a state of it that has no deltas and every
+    /// entry that the mirror had before the call. The caller holds a write guard.
+    pub fn compact_mirror(&self, range: VersionRange) -> Result<Option<Mirror>> {
+        let compactor =
+            Compactor::new(self.get_store(), self.get_catalog().get_reference_name(range));
+        match self.get_store().history.get_context().get_priority() {
+            BulkPriority::Low => compactor.compact_in_background(),
+            BulkPriority::Normal => compactor.compact(),
+        }
+    }
+
+    /// Returns `mirror` without deltas. If it is the stored one, the store keeps the result.
+    pub fn compact_state(&self, mirror: Mirror) -> Result<Mirror> {
+        if !mirror.branch.has_deltas() {
+            return Ok(mirror);
+        }
+        let range = VersionRange::from_branch(&mirror.branch);
+        match self.compact_mirror(range)? {
+            Some(stored) if stored.branch.get_tip() == mirror.branch.get_tip() => Ok(stored),
+            _ => Compactor::new(self.get_store(), self.get_catalog().get_reference_name(range))
+                .build_trees(&mirror.branch),
+        }
+    }
+}
+
+/// The compaction of one stored mirror.
+struct Compactor<'a> {
+    store: &'a MirrorStore,
+    lock: MirrorLock<'a>,
+}
+
+impl<'a> Compactor<'a> {
+    fn new(store: &'a MirrorStore, reference: String) -> Self {
+        Self { store, lock: MirrorLock { store: &store.chunks, reference } }
+    }
+
+    fn read_mirror(&self) -> Result<Option<Mirror>> {
+        Mirror::read(self.store, &self.lock.reference)
+    }
+
+    /// Runs [`Self::compact`] on threads of low priority. The global pool is left to the pulls.
+    fn compact_in_background(&self) -> Result<Option<Mirror>> {
+        let _guard = self.store.chunks.begin_write()?;
+        let thread_count = self.store.history.get_context().get_thread_count().div_ceil(4);
+        BulkPriority::Low.run_thread(|| {
+            match rayon::ThreadPoolBuilder::new().num_threads(thread_count).build() {
+                Ok(pool) => pool.install(|| self.compact()),
+                Err(_) => self.compact(),
+            }
+        })
+    }
+
+    fn compact(&self) -> Result<Option<Mirror>> {
+        let Some(start) = self.read_mirror()? else { return Ok(None) };
+        if !start.branch.has_deltas() {
+            return Ok(Some(start));
+        }
+        let edit_count = u32::try_from(start.branch.sum_deltas().edit_count).unwrap_or(u32::MAX);
+        let deadline = Instant::now() + MIN_WRITER_TIMEOUT + EDIT_TIMEOUT * edit_count;
+        let _lock = poll_until_some(POLL_INTERVALS, || -> Result<_> {
+            let lock = self.lock.try_acquire_compaction()?;
+            Ok((lock.is_some() || Instant::now() >= deadline).then_some(lock))
+        })?;
+        match self.read_mirror()? {
+            Some(source) if source.branch.has_deltas() => {
+                let compacted = self.build_trees(&source.branch)?;
+                self.publish_trees(source, compacted.clone()).map(|()| Some(compacted))
+            }
+            mirror => Ok(mirror),
+        }
+    }
+
+    /// Returns the durable and verified state of `source` without deltas.
+    fn build_trees(&self, source: &Branch) -> Result<Mirror> {
+        // The bulk writer keeps large results out of the segment that pulls sync.
+        let writer = self.store.chunks.create_bulk_writer()?;
+        let nodes = NodeStore::with_cache_size(writer.clone(), CACHE_SIZE);
+        let compacted = self.store.history.with_nodes(&nodes).compact_branch(source);
+        let compacted = compacted.map_err(|error| {
+            reject_wrong_rows(self.store, &self.lock.reference, source, error.into())
+        })?;
+        let hash = nodes.put_object(&compacted, &[])?;
+        writer.sync()?;
+        Ok(Mirror { branch: compacted.to_stored()?, hash })
+    }
+
+    /// Makes the stored mirror use the trees of `compacted`, which has the rows of `source`.
+    fn publish_trees(&self, source: Mirror, compacted: Mirror) -> Result<()> {
+        let nodes = self.store.history.get_nodes().with_deferred_edits(DeltaScope::Shared);
+        let move_edits = |latest: &Mirror, old: &Mirror, new: Mirror| -> Result<Mirror> {
+            if latest.hash == old.hash {
+                return Ok(new);
+            }
+            let moved = latest.branch.move_edits(&nodes, &old.branch, &new.branch)?;
+            Mirror::write(self.store, &moved)
+        };
+        // Most later edits move before the lock is taken, so that pulls wait only for the last few.
+        let Some(recent) = self.read_mirror()? else { return Ok(()) };
+        let moved = move_edits(&recent, &source, compacted)?;
+        let options = WaitOptions { last_index: u64::MAX, timeout: MIN_WRITER_TIMEOUT };
+        let acquired = self.lock.acquire(&recent, &options, || self.read_mirror())?;
+        let Some((latest, _lock)) = acquired else { return Ok(()) };
+        let moved = move_edits(&latest, &recent, moved)?;
+        Ok(self.store.chunks.write_reference(&self.lock.reference, &moved.hash)?)
+    }
+}
+
+/// The fetch daemon's compactions, one at a time.
+#[derive(Default)]
+pub(crate) struct BackgroundCompactor {
+    thread: Option<JoinHandle<()>>,
+}
+
+impl BackgroundCompactor {
+    /// Starts to compact the mirror `reference` if its tail is due, or with `is_final` if it has one.
+    pub fn start_if_due(&mut self, store: &MirrorStore, reference: &str, is_final: bool) {
+        if self.thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
+            return;
+        }
+        // The pull reports a mirror that cannot be read.
+        let Ok(Some(Mirror { branch, .. })) = Mirror::read(store, reference) else { return };
+        let is_due =
+            || store.tail_policy.is_due(&Tail::measure(store, reference, &branch, &branch));
+        if branch.has_deltas() && (is_final || is_due()) {
+            let (store, reference) = (store.clone(), reference.to_owned());
+            let compact = move || match Compactor::new(&store, reference).compact_in_background() {
+                Ok(_) => {}
+                Err(MirrorError::WrongRows(cause)) => {
+                    store.report_warning(&Warning::WrongRows(cause))
+                }
+                Err(error) => {
+                    store.report_warning(&Warning::CompactionFailed(error.to_string()));
+                    std::thread::sleep(RETRY_INTERVAL);
+                }
+            };
+            // If the system refuses a thread, the next call tries again.
+            self.thread = std::thread::Builder::new().name("compaction".into()).spawn(compact).ok();
+        }
+    }
+}

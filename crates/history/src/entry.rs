@@ -166,6 +166,14 @@ impl Entry {
         EntryReference { index: self.get_index(), id: self.to_commit().id() }
     }
 
+    /// Returns whether replaying the entry at `version` changes only listed rows of that head.
+    pub fn has_only_row_changes(&self, version: SchemaVersion) -> bool {
+        self.upgrades.is_empty()
+            && self.get_retired_version().is_none()
+            && self.list_trees().is_empty()
+            && self.effects.iter().all(|effect| effect.version >= version && effect.base.is_none())
+    }
+
     /// Returns the root hash of `version` after this entry, if the entry affects that version. An
     /// entry that a clone made may lack it.
     pub fn get_root_hash(&self, version: SchemaVersion) -> Option<RootHash> {

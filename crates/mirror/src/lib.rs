@@ -19,6 +19,7 @@ mod compaction;
 mod daemon;
 mod download;
 mod error;
+mod extension;
 mod hint_file;
 mod lazy;
 mod lock;

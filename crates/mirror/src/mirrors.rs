@@ -49,9 +49,9 @@ pub struct PreparedPull {
     pub request: PullRequest,
     /// Its chunks may be collected during the round trip, so they are not read.
     start: Mirror,
-    range: VersionRange,
+    pub(crate) range: VersionRange,
     /// Whether a fetch daemon followed the mirror before the request.
-    has_daemon: bool,
+    pub(crate) has_daemon: bool,
 }
 
 impl Mirrors {

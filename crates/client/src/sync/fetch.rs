@@ -35,7 +35,7 @@ pub(crate) fn fetch_entries(
         .map_or(0, |mirror| mirror.branch.get_commit_count());
     // A lazy clone has no mirror, so only a pull changes what it holds.
     workspace.require_full_clone("fetch commits without pulling them")?;
-    let target = PullTarget { range, head: None, warm_paths: Vec::new() };
+    let target = PullTarget { range, head: None, warm_paths: Vec::new(), is_clean: false };
     let new_count = fetch_mirror(&mut remote, &workspace.stores, &target, None)?
         .mirror
         .branch

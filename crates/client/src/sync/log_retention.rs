@@ -57,7 +57,7 @@ pub(super) fn retain_own_log(
 }
 
 /// Returns the pinned state of the upstream, if it is readable and holds older history than `mirror`.
-fn find_longer_log(workspace: &Workspace, mirror: &Branch) -> Option<Branch> {
+pub(super) fn find_longer_log(workspace: &Workspace, mirror: &Branch) -> Option<Branch> {
     let (stores, state) = (&workspace.stores, &workspace.state.branch);
     let is_longer = |branch: &Branch| {
         let last_index = state.progress.common_index;
@@ -68,12 +68,20 @@ fn find_longer_log(workspace: &Workspace, mirror: &Branch) -> Option<Branch> {
         return None;
     }
     let (nodes, mut pins) = (stores.mirror_store.history.get_nodes(), state.pins.clone());
+    // The clone may have applied the last published entries by itself, on top of that state.
+    let is_on_log = |branch: &Branch| {
+        branch.contains_entry(nodes, &state.published).unwrap_or(false)
+            || workspace
+                .get_head()
+                .contains_entry(stores.get_nodes(), &branch.get_tip())
+                .unwrap_or(false)
+    };
     while let Some(pin) = pins.pop() {
         let Ok(chunk) = stores.shared.get_chunk(&pin) else { continue };
         if chunk.payload().is_empty() {
             pins.extend(chunk.references());
         } else if let Ok(branch) = nodes.get_object::<Branch>(&pin)
-            && branch.contains_entry(nodes, &state.published).unwrap_or(false)
+            && is_on_log(&branch)
             && is_longer(&branch)
         {
             return Some(branch);

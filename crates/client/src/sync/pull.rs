@@ -10,7 +10,7 @@ use anabranch_mirror::{Mirror, MirrorError, MissingHistory, VersionRange};
 use anabranch_table::SchemaVersion;
 
 use super::exchange::{Exchange, Interruption, StepResult};
-use super::log_retention::retain_own_log;
+use super::log_retention::{find_longer_log, retain_own_log};
 use super::push::Refusal;
 use super::remote_resolution::report_missed_resolutions;
 use super::round_trip::{FetchedMirror, PullTarget, fetch_mirror};
@@ -87,12 +87,27 @@ fn fetch_and_merge(
             is_log_retained = false;
             continue;
         };
+        if current.unstored.is_some()
+            && (!can_adopt(exchange.update, &current.mirror, &pending)?
+                || find_longer_log(exchange.update, &current.mirror.branch).is_some())
+            && let Some((pull, reply)) = current.unstored.take()
+        {
+            current.mirror = exchange.call_remote(|remote, stores| {
+                Ok(remote.open_mirrors(stores)?.complete_pull(pull, &reply)?)
+            })?;
+            continue;
+        }
         if !std::mem::replace(&mut is_log_retained, true) && retain_own_log(exchange, current)? {
             continue;
         }
         exchange.update.keep_guards(current.guard.take());
         match merge_mirror(exchange, &current.mirror, &pending, policy, refusals) {
-            Ok(()) => break &current.chain,
+            Ok(()) => {
+                if current.unstored.is_some() {
+                    exchange.update.set_head(current.mirror.branch.clone());
+                }
+                break &current.chain;
+            }
             Err(error) => error.record_missing_history(&mut missing)?,
         }
         let branch = &current.mirror.branch;
@@ -102,7 +117,7 @@ fn fetch_and_merge(
             let guard = stores.shared.begin_write()?;
             Ok((mirrors.load_state(branch.get_tip(), branch.get_version(), missing)?, Some(guard)))
         })?;
-        is_log_retained = false;
+        (current.unstored, is_log_retained) = (None, false);
     };
     let (update, remote_version) = (&mut *exchange.update, SchemaVersion(chain.len() as u32));
     update.state.branch.progress.upstream_version = remote_version;
@@ -150,14 +165,7 @@ fn merge_mirror(
         exchange;
     keep_undeliverable_commits(update, &mirror.branch, pending)?;
     let mut known_count = update.state.branch.progress.pushed_commit_count;
-    let is_same_version = mirror.branch.get_version() == update.get_version();
-    // The mirror ends before an upgrade, and a commit may have been acknowledged after that.
-    let last_entry = update.state.branch.get_last_upstream_entry();
-    let has_all_commits =
-        pending.is_empty() && last_entry.is_none_or(|it| it.index <= mirror.get_last_index());
-    let has_other_work =
-        update.get_working_set().is_dirty() || update.has_claim_with_local_writes()?;
-    if has_all_commits && is_same_version && !has_other_work {
+    if can_adopt(update, mirror, pending)? {
         let upstream = update.state.branch.upstream.clone();
         let state = BranchState::from_published(&mirror.branch, mirror.hash, upstream);
         update.set_stored_branch(state, mirror.branch.clone());
@@ -177,6 +185,17 @@ fn merge_mirror(
     known_count += std::mem::take(unpulled_resolution_count);
     report.pulled_commit_count += mirror.branch.get_commit_count().saturating_sub(known_count);
     Ok(())
+}
+
+/// Returns whether the clone has no work to merge with `mirror`. `pending` are its unacknowledged commits.
+fn can_adopt(workspace: &Workspace, mirror: &Mirror, pending: &[Commit]) -> Result<bool> {
+    // The mirror ends before an upgrade, and a commit may have been acknowledged after that.
+    let last_entry = workspace.state.branch.get_last_upstream_entry();
+    Ok(pending.is_empty()
+        && last_entry.is_none_or(|it| it.index <= mirror.get_last_index())
+        && mirror.branch.get_version() == workspace.get_version()
+        && !workspace.get_working_set().is_dirty()
+        && !workspace.has_claim_with_local_writes()?)
 }
 
 /// Fails if `mirror` shows that the remote has lost the last entry that the clone knows of. The

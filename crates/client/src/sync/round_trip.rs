@@ -2,7 +2,7 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, EntryReference, VersionInfo};
-use anabranch_mirror::{Mirror, VersionRange};
+use anabranch_mirror::{Mirror, Mirrors, PreparedPull, VersionRange};
 use anabranch_protocol::{PushStatus, RootRequest, SyncReply, SyncRequest, WarmPath};
 use anabranch_store::WriteGuard;
 
@@ -21,6 +21,8 @@ pub(super) struct PullTarget {
     pub head: Option<Branch>,
     /// The paths of a lazy clone that merging its work with the new root reads.
     pub warm_paths: Vec<WarmPath>,
+    /// Whether the clone expects to take the result as it is, without merging work of its own.
+    pub is_clean: bool,
 }
 
 impl PullTarget {
@@ -31,9 +33,8 @@ impl PullTarget {
         has_pending_commits: bool,
     ) -> Result<Self> {
         let mut warm_paths = Vec::new();
-        if workspace.state.mode.is_lazy
-            && (has_pending_commits || workspace.get_working_set().is_dirty())
-        {
+        let is_clean = !has_pending_commits && !workspace.get_working_set().is_dirty();
+        if workspace.state.mode.is_lazy && !is_clean {
             let (nodes, rows) = (workspace.stores.get_nodes(), workspace.get_snapshot()?);
             let tables = rows.schema.tables.values().filter(|table| !table.is_local);
             let tables = Vec::from_iter(tables.filter_map(|table| rows.tables.get(&table.id)));
@@ -45,7 +46,7 @@ impl PullTarget {
                 warm_paths.extend(keys.into_iter().map(|key| WarmPath { tree, key }));
             }
         }
-        Ok(Self { range, head: Some(workspace.get_head().clone()), warm_paths })
+        Ok(Self { range, head: Some(workspace.get_head().clone()), warm_paths, is_clean })
     }
 
     fn require_common_chain(&self, chain: &[VersionInfo]) -> Result<()> {
@@ -62,7 +63,31 @@ impl PullTarget {
         self.require_common_chain(&reply.chain)?;
         let guard = Some(stores.shared.begin_write()?);
         let (mirror, chain) = (write_mirror()?, reply.chain.clone());
-        Ok(Box::new(FetchedMirror { mirror, range: self.range, chain, guard }))
+        Ok(Box::new(FetchedMirror { mirror, range: self.range, chain, guard, unstored: None }))
+    }
+
+    /// Returns the store's mirror with the entries of `reply`, which answers `pull`.
+    fn receive_entries(
+        &self,
+        stores: &Stores,
+        mirrors: &Mirrors,
+        pull: PreparedPull,
+        reply: &SyncReply,
+    ) -> Result<Box<FetchedMirror>> {
+        let mut unstored = None;
+        let fetched = self.receive_mirror(stores, reply, || {
+            if self.is_clean
+                && is_accepted(reply)
+                && let Some((stored, branch)) =
+                    mirrors.extend_privately(&pull, reply, &stores.history)?
+            {
+                unstored =
+                    (branch.get_tip() != stored.branch.get_tip()).then(|| (pull, reply.clone()));
+                return Ok(Mirror { branch, ..stored });
+            }
+            Ok(mirrors.complete_pull(pull, reply)?)
+        })?;
+        Ok(Box::new(FetchedMirror { unstored, ..*fetched }))
     }
 }
 
@@ -74,6 +99,9 @@ pub(super) struct FetchedMirror {
     pub chain: Vec<VersionInfo>,
     /// Keeps the chunks of `mirror` until the locked clone takes it over.
     pub guard: Option<WriteGuard>,
+    /// The pull whose entries only `mirror.branch` has, as private deltas. `mirror.hash` then names the
+    /// stored mirror under them. A merge needs a stored state, so it first completes this pull.
+    pub unstored: Option<(PreparedPull, SyncReply)>,
 }
 
 /// The answer to a request.
@@ -125,10 +153,9 @@ pub(super) fn make_round_trip(
     };
     // A lazy clone asks again, for the paths that the merge of its commits reads.
     let is_conflicted = matches!(reply.push_status, Some(PushStatus::Conflicted(_)));
-    let fetched =
-        prepared.filter(|_| is_accepted(&reply) || is_conflicted).map(|(target, mirrors, pull)| {
-            target.receive_mirror(stores, &reply, || Ok(mirrors.complete_pull(pull, &reply)?))
-        });
+    let fetched = prepared
+        .filter(|_| is_accepted(&reply) || is_conflicted)
+        .map(|(target, mirrors, pull)| target.receive_entries(stores, &mirrors, pull, &reply));
     Ok(ReceivedReply { reply, fetched })
 }
 
@@ -164,6 +191,12 @@ pub(super) fn fetch_mirror(
         target.require_common_chain(&reply.chain)?;
         let guard = Some(stores.shared.begin_write()?);
         let (mirror, reply) = remote.open_mirrors(stores)?.fetch_mirror(target.range)?;
-        Ok(Box::new(FetchedMirror { mirror, range: target.range, chain: reply.chain, guard }))
+        Ok(Box::new(FetchedMirror {
+            mirror,
+            range: target.range,
+            chain: reply.chain,
+            guard,
+            unstored: None,
+        }))
     })
 }

@@ -11,6 +11,7 @@ use anabranch_client::{
 use anabranch_history::Branch;
 use anabranch_store::{Chunk, ChunkHash, ChunkStore, DiskStore};
 use anabranch_tree::VisitTrees;
+use itertools::Itertools;
 
 use super::checker::{Scenario, map_in_parallel};
 use super::host::{FAULTLESS_SEED, Host, INITIAL_SEED, NEIGHBOR, VICTIM};
@@ -107,6 +108,43 @@ fn pull_that_compacts_is_atomic_and_durable_at_every_step() {
         host.remote.wrap(victim).try_pull().map(drop)
     };
     check_tail_operation([2, 0], pull);
+}
+
+#[test]
+fn short_sync_writes_only_the_state_file_and_survives_every_fault() {
+    for shares_store in [false, true] {
+        let remote = start_remote(shares_store);
+        let prepare = |seed| {
+            let host = Host::create(&remote, seed, TRACKER_ROWS);
+            host.create_clone(VICTIM).unwrap().commit_sql(INCREMENT);
+            push_from_neighbor(&host, INCREMENT);
+            host
+        };
+        let sync = |host: &Host| host.open_clone(VICTIM)?.try_sync().map(drop);
+        let host = prepare(FAULTLESS_SEED).spawn_process();
+        let mirror = find_mirror(&open_store(&host));
+        sync(&host).unwrap();
+        // The commits in doubt, and the new state.
+        assert_eq!(host.process.get_sync_count(), 2);
+        assert_eq!(find_mirror(&open_store(&host)), mirror);
+        assert_eq!(host.open_clone(VICTIM).unwrap().query("SELECT view_count FROM issues"), "2, 2");
+        Scenario { prepare: &prepare, operation: &sync }.assert_recovers();
+    }
+}
+
+#[test]
+fn sync_advances_the_mirror_once_its_daemon_has_fallen_behind() {
+    let remote = start_remote(true);
+    let host = Host::create(&remote, INITIAL_SEED, TRACKER_ROWS);
+    let victim = host.create_clone(VICTIM).unwrap();
+    let sync_commit = |_| {
+        victim.commit_sql(INCREMENT);
+        victim.sync();
+        find_mirror(&open_store(&host)).1
+    };
+    assert_eq!((0..60).map(sync_commit).dedup().count(), 3);
+    assert_eq!(victim.query("SELECT view_count FROM issues"), "60, 60");
+    assert_eq!(victim.verify().unwrap().root_hash, host.get_remote_root());
 }
 
 #[test]
@@ -282,7 +320,8 @@ fn repair_replaces_a_wrong_delta_that_no_compaction_has_found() {
 #[test]
 fn clones_with_tails_keep_their_work_when_the_store_is_deleted() {
     let remote = start_remote(true);
-    let [writer, small, bulk] = ["writer", "small", "bulk"].map(|name| remote.create_clone(name));
+    let [writer, small, bulk, extended] =
+        ["writer", "small", "bulk", "extended"].map(|name| remote.create_clone(name));
     writer.commit_sql(&format_event_insert(50_000));
     writer.sync();
     let append_to_tail = |clone: &TestClone, digit: u32| {
@@ -292,15 +331,20 @@ fn clones_with_tails_keep_their_work_when_the_store_is_deleted() {
     };
     writer.collect_garbage(false).unwrap();
     append_to_tail(&writer, 0);
-    for (clone, pattern) in [(&small, "n1000"), (&bulk, "n%")] {
+    for (clone, pattern) in [(&small, "n1000"), (&bulk, "n%"), (&extended, "n1001")] {
         clone.sync();
+        // This clone's head is then not the stored mirror.
+        if pattern == "n1001" {
+            clone.commit_sql(INCREMENT);
+            clone.sync();
+        }
         clone.run_sql(&format!(
             "UPDATE events SET issue_id = 'b' WHERE id LIKE '{pattern}' AND id < 'n5'"
         ));
     }
-    let roots = [&small, &bulk].map(|clone| clone.get_root());
+    let roots = [&small, &bulk, &extended].map(|clone| clone.get_root());
     append_to_tail(&writer, 1);
-    drop((small, bulk));
+    drop((small, bulk, extended));
     std::fs::remove_dir_all(remote.get_store_directory().unwrap()).unwrap();
 
     // The new mirror has a tail too.
@@ -308,7 +352,7 @@ fn clones_with_tails_keep_their_work_when_the_store_is_deleted() {
     writer.commit_sql("UPDATE events SET kind = 'y' WHERE id LIKE 'n9%00'");
     writer.push(PushOptions::default()).unwrap();
     writer.fetch(None).unwrap();
-    for (name, root) in ["small", "bulk"].into_iter().zip(roots) {
+    for (name, root) in ["small", "bulk", "extended"].into_iter().zip(roots) {
         assert_eq!(remote.open_clone(name, remote.get_options()).verify().unwrap().root_hash, root);
     }
 }

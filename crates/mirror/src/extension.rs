@@ -1,0 +1,58 @@
+//! Lets a clone apply a short reply by itself, without writing to the shared store.
+//!
+//! Advancing a mirror takes its lock and syncs a segment. The fetch daemon does that for the same
+//! entries a moment later. So the clone pins the durable mirror, and keeps the reply's entries as
+//! private deltas, which fit in its state file. See `journal/mirror-deltas.md`.
+
+use anabranch_base::Record;
+use anabranch_history::{Branch, Entry, History};
+use anabranch_protocol::{EntryBlock, SyncReply};
+use anabranch_tree::DeltaScope;
+
+use crate::{Mirror, Mirrors, PreparedPull, Result};
+
+/// The most entries and bytes of deltas in an extension. More would leave too little of the state
+/// file to the clone's next commits, each of which also writes the extension again.
+const MAX_ENTRY_COUNT: u64 = 24;
+const MAX_SIZE: u64 = 24 << 10;
+
+impl Mirrors {
+    /// Returns the stored mirror, and its branch with the remaining entries of `reply` as private deltas
+    /// of `history`. Returns `None` if the caller must call [`Mirrors::complete_pull`] instead.
+    pub fn extend_privately(
+        &self,
+        pull: &PreparedPull,
+        reply: &SyncReply,
+        history: &History,
+    ) -> Result<Option<(Mirror, Branch)>> {
+        let is_eligible = pull.has_daemon
+            && pull.range.oldest == pull.range.newest
+            && self.get_store().tail_policy.admits_commits(MAX_ENTRY_COUNT);
+        let Some(pulled) = reply.pulled.as_ref().filter(|_| is_eligible) else { return Ok(None) };
+        let Some(mirror) = self.get_catalog().read_mirror(pull.range)? else { return Ok(None) };
+        let start = &mirror.branch;
+        if start.get_tip() == reply.tip {
+            return Ok(Some((mirror.clone(), mirror.branch)));
+        }
+        let entry_count = reply.tip.index.saturating_sub(mirror.get_last_index());
+        if !(1..=MAX_ENTRY_COUNT).contains(&entry_count) {
+            return Ok(None);
+        }
+        let mut entries = EntryBlock::decode_entries(&pulled.blocks)?;
+        entries.retain(|entry| entry.get_index() > mirror.get_last_index());
+        let is_small = |entry: &Entry| {
+            entry.has_only_row_changes(start.get_version())
+                && entry.to_record().len() as u64 <= MAX_SIZE
+        };
+        if entries.len() as u64 != entry_count || !entries.iter().all(is_small) {
+            return Ok(None);
+        }
+        // `complete_pull` finds the cause of an error, which may be a mirror of another history.
+        let extended = history.defer_entries(start, &entries, DeltaScope::Private).ok();
+        let extended = extended.filter(|branch| {
+            branch.get_tip() == reply.tip
+                && branch.sum_deltas().size <= start.sum_deltas().size + MAX_SIZE
+        });
+        Ok(extended.map(|branch| (mirror, branch)))
+    }
+}

@@ -41,12 +41,7 @@ pub(super) fn rebuild_on(finder: &SourceFinder, update: &mut Update, base: &Base
     merge_into_state(update, finder.connections, &base.mirror, base.source.clone())?;
     if let Some(tables) = tables.filter(|tables| !tables.is_empty()) {
         let old_rows = match old_clean.is_placeholder() {
-            // The lost head was a mirror. A download restores its trees only if they had no deltas.
-            true => {
-                let find_layers = |tree: &LayeredTree| tree.get_shared_layers().unwrap_or_default();
-                let tables = tables.iter().map(|(&id, trees)| (id, trees.map_trees(find_layers)));
-                Snapshot { tables: tables.collect(), ..Snapshot::default() }
-            }
+            true => Snapshot::default(),
             false => update.get_history().get_head(&old_clean)?,
         };
         restore_edited_tables(update, tables, &old_rows)?;
@@ -64,13 +59,18 @@ fn restore_edited_tables(
     // This restores the chunks that a table without deltas shares with the head.
     workspace.store_objects()?;
     let (nodes, rows) = (workspace.stores.get_nodes(), workspace.get_snapshot()?);
+    let replace_base = |tree: &LayeredTree, old: &LayeredTree, new| {
+        // If the head was a mirror and is lost, `old_rows` are those of a download, which has no deltas.
+        let lost = tree.get_shared_layers().filter(|_| old.get_shared_layers().is_none());
+        tree.replace_base(nodes, lost.as_ref().unwrap_or(old), &new)
+    };
     for (&table, trees) in &mut tables {
         let [old, new] = [old_rows, &rows].map(|rows| rows.get_table_trees(table));
-        trees.rows = trees.rows.replace_base(nodes, &old.rows, &new.rows)?;
+        trees.rows = replace_base(&trees.rows, &old.rows, new.rows.clone())?;
         for (index, tree) in &mut trees.indexes {
             let [old, new] =
                 [&old, &new].map(|it| it.indexes.get(index).cloned().unwrap_or_default());
-            *tree = tree.replace_base(nodes, &old, &new)?;
+            *tree = replace_base(tree, &old, new)?;
         }
     }
     workspace.edit_working_set().tables = tables;

@@ -54,6 +54,8 @@ impl Context {
             client_factory: self.client_factory.clone(),
             retry_timeout: self.retry_timeout,
             silence_timeout: self.silence_timeout,
+            // Another command may run in a sandbox with mounts of its own.
+            defers_push_marks: self.client_factory.is_some(),
             warnings: Some(self.output.create_warning_callback()),
             progress: self.output.create_progress_callback(),
             garbage_collector: GarbageCollector::External(Arc::new(spawn_collector)),

@@ -55,6 +55,9 @@ pub struct Options {
     pub priority: Option<BulkPriority>,
     /// Makes every SQL connection refuse writes, including the version control functions.
     pub is_sql_read_only: bool,
+    /// Lets the next push skip one disk sync. In exchange, the clone's unpushed commits count as in doubt
+    /// in any other mount of its file system, such as in another container, as they do after a reboot.
+    pub defers_push_marks: bool,
     /// Receives warnings.
     pub warnings: Option<WarningCallback>,
     /// Receives progress reports.
@@ -88,6 +91,7 @@ impl Default for Options {
             thread_count: None,
             priority: None,
             is_sql_read_only: false,
+            defers_push_marks: true,
             warnings: None,
             progress: None,
             garbage_collector: GarbageCollector::default(),

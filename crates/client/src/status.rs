@@ -83,7 +83,7 @@ pub(crate) fn build_status<H>(workspace: &Workspace, root_hash: H) -> Result<Sta
             .as_ref()
             .map(|_| state.branch.progress.upstream_version),
         claim_in_doubt,
-        has_request_in_doubt: workspace.state.request_in_doubt.is_some(),
+        has_request_in_doubt: workspace.state.delivery.request_in_doubt.is_some(),
         migrating_to: state.migration.as_ref().map(|marker| marker.version),
         store_directory: state.store_directory.clone(),
         is_lazy: state.mode.is_lazy,

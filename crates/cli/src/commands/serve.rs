@@ -51,7 +51,11 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
-    let options = Options { is_sql_read_only: arguments.read_only, ..context.create_options()? };
+    let options = Options {
+        is_sql_read_only: arguments.read_only,
+        defers_push_marks: true,
+        ..context.create_options()?
+    };
     let repository = context.open_repository_with(options)?;
     let daemon_user = repository.clone();
     let follower = arguments.follow.then(|| repository.clone());

@@ -59,7 +59,7 @@ impl VisitTrees for Claim {
 
 impl Workspace {
     pub(crate) fn read_claim(&self) -> Result<Option<Claim>> {
-        let object = self.state.claim_in_doubt;
+        let object = self.state.delivery.claim_in_doubt;
         Ok(object.map(|hash| self.stores.get_nodes().get_object(&hash)).transpose()?)
     }
 
@@ -167,7 +167,7 @@ impl Workspace {
     /// Applies the writes to local tables of `claim`, which the remote has accepted, and removes
     /// its record.
     pub(crate) fn accept_local_tables(&mut self, claim: &Claim) -> Result<()> {
-        self.state.claim_in_doubt = None;
+        self.state.delivery.claim_in_doubt = None;
         let Some(written) = self.find_applicable_tables(claim)? else {
             return Err(Error::refuse_with_hint(
                 ErrorCode::Conflict,
@@ -189,7 +189,7 @@ impl Workspace {
 
     /// Fails if a claim is in doubt. `action` names what the caller is about to do.
     pub(crate) fn require_no_claim(&self, action: &str) -> Result<()> {
-        match self.state.claim_in_doubt {
+        match self.state.delivery.claim_in_doubt {
             None => Ok(()),
             Some(_) => Err(Error::refuse_with_hint(
                 ErrorCode::Usage,

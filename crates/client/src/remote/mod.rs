@@ -149,7 +149,7 @@ impl RemoteBranch {
                 config.leader_hint = self.client.get_leader_hint().or(config.leader_hint.take());
             }
             let push_epoch = self.identity.as_ref().map_or(0, |identity| identity.push_epoch);
-            config.push_epoch = config.push_epoch.max(push_epoch);
+            workspace.state.delivery.advance_push_epoch(&self.upstream.remote, push_epoch);
         }
     }
 }
@@ -162,7 +162,7 @@ pub(crate) fn create_identity(workspace: &Workspace, remote: &str) -> Result<Clo
         name: state.name.clone(),
         version: workspace.get_version(),
         chain_hash: workspace.get_head().get_chain_hash(),
-        push_epoch: state.remotes.get(remote).map_or(0, |config| config.push_epoch),
+        push_epoch: state.delivery.get_push_epoch(remote),
         work_versions: list_reported_versions(workspace, remote)?,
         delivered_entry: find_delivered_entry(workspace, remote),
         ancestry: state.ancestry.clone(),

@@ -66,7 +66,8 @@ impl Update {
     }
 
     fn read_requests(&self) -> Result<RecordedRequests> {
-        let object = self.state.request_in_doubt.map(|it| self.stores.get_nodes().get_object(&it));
+        let object =
+            self.state.delivery.request_in_doubt.map(|it| self.stores.get_nodes().get_object(&it));
         Ok(object.transpose()?.unwrap_or_default())
     }
 
@@ -80,7 +81,8 @@ impl Update {
         requests.0.remove(&slot);
         requests.0.extend(request.map(|request| (slot, request)));
         let put_object = || self.stores.get_nodes().put_object(&requests, &[]);
-        self.state.request_in_doubt = (!requests.0.is_empty()).then(put_object).transpose()?;
+        self.state.delivery.request_in_doubt =
+            (!requests.0.is_empty()).then(put_object).transpose()?;
         Ok(())
     }
 

@@ -32,13 +32,16 @@ impl VisitTrees for PushedCommits {
 
 impl PushedCommits {
     fn read(workspace: &Workspace) -> Result<Self> {
-        let Some(hash) = workspace.state.pushed_commits else { return Ok(Self::default()) };
+        let Some(hash) = workspace.state.delivery.pushed_commits else {
+            return Ok(Self::default());
+        };
         Ok(workspace.stores.get_nodes().get_object(&hash)?)
     }
 
     fn write(&self, workspace: &mut Workspace) -> Result<()> {
         let put_object = || workspace.stores.get_nodes().put_object(self, &[]);
-        workspace.state.pushed_commits = (!self.0.is_empty()).then(put_object).transpose()?;
+        workspace.state.delivery.pushed_commits =
+            (!self.0.is_empty()).then(put_object).transpose()?;
         Ok(())
     }
 }
@@ -106,7 +109,7 @@ pub(crate) fn record_pushed_commits(
         pushed.0.retain(|id| evidence.headerless_ids.contains(id));
     }
     pushed.0.extend(evidence.headerless_ids.intersection(&evidence.pushed_ids));
-    workspace.state.disjoint_branches = None;
+    workspace.state.delivery.disjoint_branches = None;
     pushed.write(workspace)
 }
 
@@ -117,7 +120,7 @@ pub(crate) fn record_sent_commits(
     commits: &[Commit],
 ) -> Result<Vec<CommitId>> {
     let saved_branches = workspace.state.saved_branches.map(|(object, _)| object);
-    if commits.is_empty() || saved_branches == workspace.state.disjoint_branches {
+    if commits.is_empty() || saved_branches == workspace.state.delivery.disjoint_branches {
         return Ok(Vec::new());
     }
     let saved_ids = PushEvidence::from_saved_branches(workspace)?.headerless_ids;
@@ -131,7 +134,7 @@ pub(crate) fn record_sent_commits(
         return pushed.write(workspace).map(|()| added_ids);
     }
     if workspace.state.stopped_merge.is_none() {
-        workspace.state.disjoint_branches = saved_branches;
+        workspace.state.delivery.disjoint_branches = saved_branches;
     }
     Ok(Vec::new())
 }

@@ -7,7 +7,7 @@ use anabranch_mirror::LazySource;
 use anabranch_store::{State, StateFile, StoreFingerprint};
 use parking_lot::Mutex;
 
-use super::push_mark::decode_state;
+use super::push_mark::{decode_state, restore_lost_mark};
 use super::{CloneState, Fingerprint, Stores, Workspace};
 use crate::{Options, Result};
 
@@ -151,7 +151,9 @@ impl StateCache {
                 Some((known, workspace)) if known.has_same_record(&stored) => {
                     let mut workspace = Arc::clone(workspace);
                     if known.annotation != stored.annotation {
-                        Arc::make_mut(&mut workspace).state = decode_state(&stored)?;
+                        let Workspace { stores, state, .. } = Arc::make_mut(&mut workspace);
+                        *state = decode_state(&stored)?;
+                        restore_lost_mark(stores.get_nodes(), &self.state_file, state)?;
                     }
                     break workspace;
                 }
@@ -169,12 +171,13 @@ impl StateCache {
                 stored = latest.into();
                 continue;
             }
-            let state = decode_state(&stored)?;
+            let mut state = decode_state(&stored)?;
             // `fetch --complete` or a restore has changed the kind of the clone.
             if self.is_lazy.swap(state.mode.is_lazy, Ordering::Relaxed) != state.mode.is_lazy {
                 contents.stores = contents.stores.with_lazy_source(self.get_lazy_source().cloned());
             }
             contents.stores.chunks.load_state(&stored)?;
+            restore_lost_mark(contents.stores.get_nodes(), &self.state_file, &mut state)?;
             break Arc::new(Workspace::load(contents.stores.clone(), state)?);
         };
         contents.workspace = Some((stored, Arc::clone(&workspace)));

@@ -204,14 +204,10 @@ impl CloneStorage {
             saved_branches: None,
             working_set: None,
             stopped_merge: None,
-            claim_in_doubt: None,
             migration: None,
-            pushed_commits: None,
-            disjoint_branches: None,
-            push_count: 0,
+            delivery: Default::default(),
             deleted_parents: Default::default(),
             mode: Default::default(),
-            request_in_doubt: None,
         };
         state.mode.is_lazy = stores.get_lazy_source().is_some();
         initialize(&mut state);

@@ -146,7 +146,7 @@ pub(crate) fn relocate_clone(
         // Only a settlement under the old ID excludes the delayed pushes of that ID.
         let fence_id = fence_id.filter(|_| has_push_in_doubt);
         if fence_id.is_none() {
-            state.remotes.values_mut().for_each(|remote| remote.push_epoch = 0);
+            state.delivery.reset_push_epochs();
         }
         state.ancestry = CloneAncestry { fence_id, ..CloneAncestry::default() };
         state.id = generate_clone_id(file_system);

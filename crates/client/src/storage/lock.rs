@@ -66,7 +66,7 @@ impl CloneLock {
     pub fn is_claim_running(&self) -> Result<bool> {
         // A repair must be able to lock a clone whose state cannot be decoded.
         let state = decode_state(&self.get_stored_state());
-        Ok(state.is_ok_and(|state| state.claim_in_doubt.is_some())
+        Ok(state.is_ok_and(|state| state.delivery.claim_in_doubt.is_some())
             && Self::lock_claims(&self.stores, Duration::ZERO)?.is_none())
     }
 
@@ -147,6 +147,14 @@ impl CloneLock {
         failures.require_no_failure(self.fetch_failure_count)
     }
 
+    /// Gives the clone's state the unsynced `annotation`.
+    pub(super) fn annotate_state(&self, annotation: &[u8]) -> Result<(), StoreError> {
+        let mut stored = self.stored.lock();
+        let annotated = self.storage.get_state_file().annotate(&stored, annotation)?;
+        *stored = self.storage.get_cache().set_state(annotated);
+        Ok(())
+    }
+
     /// Durably replaces `old_state`, whose inline chunks have been loaded, by `state` and its chunks.
     pub(super) fn write_state(
         &self,
@@ -156,16 +164,18 @@ impl CloneLock {
     ) -> Result<(), StoreError> {
         self.require_fetches(old_state)?;
         let (state_file, mut stored) = (self.storage.get_state_file(), self.stored.lock());
-        if state == old_state {
+        // A mark that has outlasted its request is synced, because a failed writeback could undo it.
+        if state == old_state && !has_unsynced_mark(&stored, state) {
             // A process that was killed before its sync may have made the same change.
             return state_file.make_durable(&stored);
         }
         state.ancestry.generation = old_state.ancestry.generation + 1;
         let [old_lease, lease] =
             [old_state, state].map(|state| (state.list_shared_roots(), get_leased_version(state)));
+        let annotation = state.delivery.get_initial_annotation();
         let written =
             stores.chunks.write_state(&state.list_roots(), &state.to_record(), |contents| {
-                let write = || state_file.replace(&stored, contents);
+                let write = || state_file.replace_annotated(&stored, contents, annotation);
                 match stores.private.is_none() || lease == old_lease {
                     true => write(),
                     false => Lease::new(&stores.shared, state_file).update(
@@ -181,4 +191,9 @@ impl CloneLock {
         *stored = self.storage.get_cache().set_state(written);
         Ok(())
     }
+}
+
+fn has_unsynced_mark(stored: &State, state: &CloneState) -> bool {
+    state.delivery.permits_annotation()
+        && stored.annotation != state.delivery.get_initial_annotation()
 }

@@ -1,36 +1,55 @@
 //! The marks of commits in doubt that a clone's state itself may lack.
 //!
-//! Clone state 2 had its newest mark in the annotation of the state file. And a copy of a clone lacks
-//! the marks that the original has made since, so every unacknowledged commit of a copy is in doubt.
+//! A push may write its mark to the annotation of the state file, which is not synced. Wherever that
+//! mark may be lost, and in a copy, every unacknowledged commit is in doubt. See
+//! `journal/deferred-push-mark.md`.
 
-use anabranch_base::{Record, decode};
+use anabranch_base::Record;
 use anabranch_history::Branch;
-use anabranch_store::State;
+use anabranch_store::{MAX_ANNOTATION_LENGTH, State, StateFile};
 use anabranch_tree::{Direction, NodeStore};
 
-use super::{CloneState, PushProgress};
+use super::CloneState;
 use crate::Result;
-
-fn apply_mark(state: &mut CloneState, mark: &[u8]) -> Result<()> {
-    let (progress, push_count): (PushProgress, u64) = decode("push mark", mark)?;
-    state.push_count = push_count;
-    state.branch.progress.copy_commits_in_doubt(&progress);
-    Ok(())
-}
 
 /// Returns the state in `stored`, with its mark.
 pub(super) fn decode_state(stored: &State) -> Result<CloneState> {
     let mut state = CloneState::from_record(&stored.payload)?;
-    if !stored.annotation.is_empty() {
-        apply_mark(&mut state, &stored.annotation)?;
-    }
+    state.delivery.apply_annotation(&mut state.branch.progress, &stored.annotation)?;
     Ok(state)
 }
 
-/// Marks every commit as in doubt that a lost mark may have named.
-pub(super) fn restore_lost_mark(nodes: &NodeStore, state: &mut CloneState) -> Result<()> {
-    // A branch gets an upstream of its own name durably, before its first push.
-    if state.branch.upstream.as_ref().is_none_or(|upstream| upstream.branch != state.branch_name) {
+/// Returns the annotation that turns `saved`, a loaded state, into `marked`, if it has only gained marks
+/// that [`restore_lost_mark`] would restore.
+pub(super) fn encode_annotation(saved: &CloneState, marked: &CloneState) -> Option<Vec<u8>> {
+    let (mark, mut annotated) =
+        (marked.delivery.encode_mark(&marked.branch.progress), saved.clone());
+    annotated.delivery.apply_annotation(&mut annotated.branch.progress, &mark).ok()?;
+    let is_possible = saved.delivery.permits_annotation() && has_own_upstream(saved);
+    (is_possible && annotated == *marked && mark.len() <= MAX_ANNOTATION_LENGTH).then_some(mark)
+}
+
+/// Makes `state`, which was read from `state_file`, independent of an annotation that may be lost.
+pub(super) fn restore_lost_mark(
+    nodes: &NodeStore,
+    state_file: &StateFile,
+    state: &mut CloneState,
+) -> Result<()> {
+    if state.delivery.is_mark_lost(|| state_file.get_mount_id()) {
+        mark_all_in_doubt(nodes, state)?;
+        state.delivery.record_restored_mark(&state.branch.progress);
+    }
+    Ok(())
+}
+
+/// A branch gets an upstream of its own name durably, before its first push.
+fn has_own_upstream(state: &CloneState) -> bool {
+    state.branch.upstream.as_ref().is_some_and(|upstream| upstream.branch == state.branch_name)
+}
+
+/// Marks every commit as in doubt that an unknown push may have sent.
+pub(super) fn mark_all_in_doubt(nodes: &NodeStore, state: &mut CloneState) -> Result<()> {
+    if !has_own_upstream(state) {
         return Ok(());
     }
     let (head, progress) =

@@ -17,7 +17,7 @@ use anabranch_table::SchemaVersion;
 use super::cache::Fingerprints;
 use super::identity::{relocate_clone, require_own_files};
 use super::inherited_changes::stash_inherited_edits;
-use super::push_mark::restore_lost_mark;
+use super::push_mark::{mark_all_in_doubt, restore_lost_mark};
 use super::store_owners::mark_copied_link;
 use super::{CloneLock, CloneState, CloneStorage, Fingerprint, SavedBranches, Stores};
 use crate::Result;
@@ -102,8 +102,9 @@ pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) 
     stores.shared.remove_version_1_pins(state_file)?;
     storage.get_cache().forget_fingerprints();
     let mut state = old_state.clone();
+    restore_lost_mark(stores.get_nodes(), state_file, &mut state)?;
     if state.location.may_be_copied_to(&fingerprint) {
-        restore_lost_mark(stores.get_nodes(), &mut state)?;
+        mark_all_in_doubt(stores.get_nodes(), &mut state)?;
         match stash_inherited_edits(storage, stores, &state) {
             // `reset --hard` must still be able to discard damaged edits.
             Err(error) if is_data_loss(error.get_code()) => {}
@@ -112,7 +113,7 @@ pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) 
     }
     let saved = state.saved_branches.map(|(object, _)| stores.get_nodes().get_object(&object));
     let has_push_in_doubt = state.has_push_in_doubt()
-        || state.remotes.values().any(|remote| !remote.unsettled_branches.is_empty())
+        || state.delivery.list_unsettled_upstreams().next().is_some()
         || saved.transpose()?.is_some_and(|SavedBranches(branches)| {
             branches.values().any(|it| it.progress.has_commits_in_doubt())
         });

@@ -1,6 +1,6 @@
 //! The contents of a clone's state file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anabranch_base::{DecodeError, Record, decode};
@@ -13,18 +13,12 @@ use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::version_1::{CloneStateVersion1, CloneStateVersion2, CloneStateVersion3};
-use super::{Location, PushProgress, Upstream};
+use super::{DeliveryState, Location, PushProgress, Upstream};
 use crate::remote::DEFAULT_REMOTE;
 
-/// Everything that identifies the clone and names its current state. The type parameters differ in
-/// older formats.
+/// Everything that identifies the clone and names its current state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CloneState<
-    R = RemoteConfig,
-    D = RecentDeletes,
-    M = CloneMode,
-    Q = Option<ChunkHash>,
-> {
+pub(crate) struct CloneState {
     pub id: CloneId,
     pub name: String,
     pub ancestry: CloneAncestry,
@@ -32,7 +26,7 @@ pub(crate) struct CloneState<
     pub location: Location,
     /// The shared store. Without one, the clone has a single store of its own.
     pub store_directory: Option<PathBuf>,
-    pub remotes: BTreeMap<String, R>,
+    pub remotes: BTreeMap<String, RemoteConfig>,
     pub branch_name: String,
     pub branch: BranchState,
     /// The object with the other branches, and a chunk of the shared store that pins for them.
@@ -41,22 +35,11 @@ pub(crate) struct CloneState<
     pub working_set: Option<ChunkHash>,
     /// The `StoppedMerge` object, and the roots in the shared store that it depends on.
     pub stopped_merge: Option<(ChunkHash, Vec<ChunkHash>)>,
-    /// The `Claim` object of a claim whose outcome is unknown.
-    pub claim_in_doubt: Option<ChunkHash>,
     pub migration: Option<MigrationMarker>,
-    /// The `PushedCommits` object, unless it is empty.
-    pub pushed_commits: Option<ChunkHash>,
-    /// A `SavedBranches` object that has no unpushed commit of the current branch, so that a push need
-    /// not read it.
-    pub disjoint_branches: Option<ChunkHash>,
-    /// The number of push requests, less those that certainly delivered nothing. A push learns from
-    /// it whether another has started while it held no lock.
-    pub push_count: u64,
+    pub delivery: DeliveryState,
     /// The deletes of referenced rows by all transactions, for those that are still open.
-    pub deleted_parents: D,
-    pub mode: M,
-    /// The object of a request to the leader whose outcome is unknown.
-    pub request_in_doubt: Q,
+    pub deleted_parents: RecentDeletes,
+    pub mode: CloneMode,
 }
 
 /// What kind of clone this is.
@@ -71,7 +54,7 @@ pub(crate) struct CloneMode {
 impl CloneState {
     /// Returns whether a push of the current branch may still reach the remote.
     pub fn has_push_in_doubt(&self) -> bool {
-        self.branch.progress.has_commits_in_doubt() || self.claim_in_doubt.is_some()
+        self.branch.progress.has_commits_in_doubt() || self.delivery.claim_in_doubt.is_some()
     }
 
     /// Returns the remote of a command that names none: `origin`, or else the first that was added.
@@ -88,10 +71,7 @@ impl CloneState {
         let mut roots = vec![self.branch.head];
         roots.extend(&self.branch.pins);
         roots.extend(self.saved_branches.iter().flat_map(|&(object, pins)| [object, pins]));
-        roots.extend(
-            self.working_set.iter().chain(&self.claim_in_doubt).chain(&self.pushed_commits),
-        );
-        roots.extend(self.request_in_doubt);
+        roots.extend(self.working_set.into_iter().chain(self.delivery.list_roots()));
         if let Some((object, pins)) = &self.stopped_merge {
             roots.extend([object].into_iter().chain(pins));
         }
@@ -115,13 +95,12 @@ impl Record for CloneState {
     const FORMAT_VERSION: u8 = 4;
 
     fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
-        let old: CloneStateVersion3 = match version {
-            1 => CloneStateVersion2::from(decode::<CloneStateVersion1>(Self::NAME, body)?).into(),
-            2 => decode::<CloneStateVersion2>(Self::NAME, body)?.into(),
-            3 => decode(Self::NAME, body)?,
-            _ => return Err(DecodeError::from_unsupported_version::<Self>(version)),
-        };
-        Ok(old.into())
+        match version {
+            1 => Ok(decode::<CloneStateVersion1>(Self::NAME, body)?.into()),
+            2 => Ok(decode::<CloneStateVersion2>(Self::NAME, body)?.into()),
+            3 => Ok(decode::<CloneStateVersion3>(Self::NAME, body)?.into()),
+            _ => Err(DecodeError::from_unsupported_version::<Self>(version)),
+        }
     }
 }
 
@@ -132,12 +111,8 @@ pub(crate) struct RemoteConfig {
     /// Known after the first contact.
     pub database_id: Option<DatabaseId>,
     pub leader_hint: Option<String>,
-    /// Pushes with a lower epoch are refused, which settles commits that were in doubt.
-    pub push_epoch: u64,
     /// Whether the clone had no other remote when this one was added.
     pub is_first: bool,
-    /// The branches that have taken another upstream while a push to this remote was in doubt.
-    pub unsettled_branches: BTreeSet<String>,
 }
 
 /// One local branch. Its log continues a remote's log with entries of its own, which hold the

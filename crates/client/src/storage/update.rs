@@ -9,6 +9,7 @@ use anabranch_store::{StoreError, WriteGuard};
 use anabranch_table::SchemaVersion;
 
 use super::collection::release_version;
+use super::push_mark::encode_annotation;
 use super::{
     CloneLock, CloneState, CloneStorage, MissingChunkPolicy, Stores, Workspace, register_clone,
 };
@@ -100,6 +101,22 @@ impl Update {
         Ok(())
     }
 
+    /// Like [`Update::save`], after commits were marked as in doubt. If nothing else has changed, the
+    /// marks may not be synced, and their loss then makes all unacknowledged commits in doubt.
+    pub fn save_push_mark(&mut self) -> Result<()> {
+        let has_changes = self.has_unsaved_changes()?;
+        let annotation = encode_annotation(&self.saved_state, &self.workspace.state);
+        let (Some(annotation), Some(lock), true) = (annotation, &self.lock, has_changes) else {
+            return self.save();
+        };
+        let result =
+            lock.require_fetches(&self.saved_state).and_then(|()| lock.annotate_state(&annotation));
+        result.map_err(|error| self.convert_error(error.into()))?;
+        self.storage.get_cache().write_count.fetch_add(1, Ordering::Relaxed);
+        (self.saved_state, self.may_have_pushed) = (self.workspace.state.clone(), true);
+        Ok(())
+    }
+
     /// Runs `call` without the lock and the write guards, and continues from the state that the
     /// clone has afterwards. Unsaved changes are lost.
     pub fn run_unlocked<T>(&mut self, call: impl FnOnce() -> T) -> Result<T> {
@@ -153,6 +170,12 @@ impl Update {
         let Workspace { stores, state, .. } = &mut self.workspace;
         // The workspace may have been replaced by a copy from before the last save.
         state.ancestry.generation = self.saved_state.ancestry.generation;
+        if *state != self.saved_state {
+            let get_mount_id = || self.storage.get_state_file().get_mount_id();
+            let mount_id =
+                self.storage.get_options().defers_push_marks.then(get_mount_id).flatten();
+            state.delivery.select_mark_storage(mount_id, get_mount_id);
+        }
         save_state(&self.storage, lock, stores, &self.saved_state, state)?;
         self.saved_state = state.clone();
         Ok(())

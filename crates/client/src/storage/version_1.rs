@@ -1,6 +1,6 @@
 //! The clone state in format version 1, which release 0.1.0 wrote, and in versions 2 and 3.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH, DatabaseId};
@@ -8,18 +8,28 @@ use anabranch_sql::RecentDeletes;
 use anabranch_store::ChunkHash;
 use serde::Deserialize;
 
-use super::{BranchState, CloneState, Location, MigrationMarker, RemoteConfig};
+use super::{BranchState, CloneState, DeliveryState, Location, MigrationMarker, RemoteConfig};
 
-pub(super) type CloneStateVersion2 = CloneState<RemoteConfigVersion1, (), (), ()>;
-pub(super) type CloneStateVersion3 = CloneState<RemoteConfig, RecentDeletes, (), ()>;
+pub(super) type CloneStateVersion1 = OldCloneState<u64, RemoteConfigVersion1, ()>;
+pub(super) type CloneStateVersion2 = OldCloneState<Placement, RemoteConfigVersion1, PushRecord>;
+pub(super) type CloneStateVersion3 =
+    OldCloneState<Placement, (RemoteConfigVersion1, RemoteFlags), (PushRecord, RecentDeletes)>;
 
+type Placement = (CloneAncestry, Location);
+/// The fields `pushed_commits`, `disjoint_branches` and `push_count`.
+type PushRecord = (Option<ChunkHash>, Option<ChunkHash>, u64);
+/// Whether the remote is the first one, and its unsettled branches.
+type RemoteFlags = (bool, BTreeSet<String>);
+
+/// The encoding of a tuple is that of its fields, so the type parameters stand for the fields that differ.
 #[derive(Deserialize)]
-pub(super) struct CloneStateVersion1 {
+pub(super) struct OldCloneState<P, R, T> {
     id: CloneId,
     name: String,
-    inode: u64,
+    /// In version 1, the inode number of the state file.
+    placement: P,
     store_directory: Option<PathBuf>,
-    remotes: BTreeMap<String, RemoteConfigVersion1>,
+    remotes: BTreeMap<String, R>,
     branch_name: String,
     branch: BranchState,
     saved_branches: Option<(ChunkHash, ChunkHash)>,
@@ -27,6 +37,7 @@ pub(super) struct CloneStateVersion1 {
     stopped_merge: Option<(ChunkHash, Vec<ChunkHash>)>,
     claim_in_doubt: Option<ChunkHash>,
     migration: Option<MigrationMarker>,
+    tail: T,
 }
 
 #[derive(Deserialize)]
@@ -37,98 +48,71 @@ pub(super) struct RemoteConfigVersion1 {
     push_epoch: u64,
 }
 
+impl<P, R, T> OldCloneState<P, R, T> {
+    /// Each function converts one type parameter. `convert_remote` also receives whether the remote is
+    /// the upstream of a current `main`, which is the first remote unless the format records that.
+    fn convert(
+        self,
+        convert_placement: impl FnOnce(P) -> Placement,
+        convert_remote: impl Fn(R, bool) -> (RemoteConfigVersion1, RemoteFlags),
+        convert_tail: impl FnOnce(T) -> (PushRecord, RecentDeletes),
+    ) -> CloneState {
+        let (ancestry, location) = convert_placement(self.placement);
+        let ((pushed_commits, disjoint_branches, push_count), deleted_parents) =
+            convert_tail(self.tail);
+        let mut delivery = DeliveryState::from_push_count(push_count);
+        (delivery.pushed_commits, delivery.disjoint_branches) = (pushed_commits, disjoint_branches);
+        delivery.claim_in_doubt = self.claim_in_doubt;
+        let upstream = self.branch.upstream.as_ref().filter(|_| self.branch_name == DEFAULT_BRANCH);
+        let mut remotes = BTreeMap::new();
+        for (name, old) in self.remotes {
+            let (old, (is_first, unsettled_branches)) =
+                convert_remote(old, upstream.is_some_and(|upstream| upstream.remote == name));
+            let RemoteConfigVersion1 { url, database_id, leader_hint, push_epoch } = old;
+            delivery.advance_push_epoch(&name, push_epoch);
+            unsettled_branches.iter().for_each(|it| delivery.record_unsettled_branch(&name, it));
+            remotes.insert(name, RemoteConfig { url, database_id, leader_hint, is_first });
+        }
+        CloneState {
+            id: self.id,
+            name: self.name,
+            ancestry,
+            location,
+            store_directory: self.store_directory,
+            remotes,
+            branch_name: self.branch_name,
+            branch: self.branch,
+            saved_branches: self.saved_branches,
+            working_set: self.working_set,
+            stopped_merge: self.stopped_merge,
+            migration: self.migration,
+            delivery,
+            deleted_parents,
+            mode: Default::default(),
+        }
+    }
+}
+
+fn add_flags(old: RemoteConfigVersion1, is_first: bool) -> (RemoteConfigVersion1, RemoteFlags) {
+    (old, (is_first, BTreeSet::new()))
+}
+
 impl From<CloneStateVersion3> for CloneState {
     fn from(old: CloneStateVersion3) -> Self {
-        Self {
-            id: old.id,
-            name: old.name,
-            ancestry: old.ancestry,
-            location: old.location,
-            store_directory: old.store_directory,
-            remotes: old.remotes,
-            branch_name: old.branch_name,
-            branch: old.branch,
-            saved_branches: old.saved_branches,
-            working_set: old.working_set,
-            stopped_merge: old.stopped_merge,
-            claim_in_doubt: old.claim_in_doubt,
-            migration: old.migration,
-            pushed_commits: old.pushed_commits,
-            disjoint_branches: old.disjoint_branches,
-            push_count: old.push_count,
-            deleted_parents: old.deleted_parents,
-            mode: Default::default(),
-            request_in_doubt: None,
-        }
+        old.convert(|placement| placement, |remote, _| remote, |tail| tail)
     }
 }
 
-impl From<CloneStateVersion2> for CloneStateVersion3 {
+impl From<CloneStateVersion2> for CloneState {
     fn from(old: CloneStateVersion2) -> Self {
-        let upstream = old.branch.upstream.as_ref().filter(|_| old.branch_name == DEFAULT_BRANCH);
-        let used_remote = upstream.map(|upstream| &upstream.remote);
-        let convert_remote = |(name, old): (String, RemoteConfigVersion1)| {
-            let RemoteConfigVersion1 { url, database_id, leader_hint, push_epoch } = old;
-            let (is_first, unsettled_branches) = (used_remote == Some(&name), Default::default());
-            (
-                name,
-                RemoteConfig {
-                    url,
-                    database_id,
-                    leader_hint,
-                    push_epoch,
-                    is_first,
-                    unsettled_branches,
-                },
-            )
-        };
-        Self {
-            remotes: old.remotes.into_iter().map(convert_remote).collect(),
-            id: old.id,
-            name: old.name,
-            ancestry: old.ancestry,
-            location: old.location,
-            store_directory: old.store_directory,
-            branch_name: old.branch_name,
-            branch: old.branch,
-            saved_branches: old.saved_branches,
-            working_set: old.working_set,
-            stopped_merge: old.stopped_merge,
-            claim_in_doubt: old.claim_in_doubt,
-            migration: old.migration,
-            pushed_commits: old.pushed_commits,
-            disjoint_branches: old.disjoint_branches,
-            push_count: old.push_count,
-            deleted_parents: Default::default(),
-            mode: (),
-            request_in_doubt: (),
-        }
+        old.convert(|placement| placement, add_flags, |record| (record, RecentDeletes::default()))
     }
 }
 
-impl From<CloneStateVersion1> for CloneStateVersion2 {
+impl From<CloneStateVersion1> for CloneState {
     fn from(old: CloneStateVersion1) -> Self {
-        Self {
-            id: old.id,
-            name: old.name,
-            ancestry: CloneAncestry::default(),
-            location: Location::Inode(old.inode),
-            store_directory: old.store_directory,
-            remotes: old.remotes,
-            branch_name: old.branch_name,
-            branch: old.branch,
-            saved_branches: old.saved_branches,
-            working_set: old.working_set,
-            stopped_merge: old.stopped_merge,
-            claim_in_doubt: old.claim_in_doubt,
-            migration: old.migration,
-            pushed_commits: None,
-            disjoint_branches: None,
-            // That release did not count its pushes.
-            push_count: 1,
-            deleted_parents: (),
-            mode: (),
-            request_in_doubt: (),
-        }
+        let convert_inode = |inode| (CloneAncestry::default(), Location::Inode(inode));
+        // That release did not count its pushes.
+        old.convert(convert_inode, add_flags, |()| ((None, None, 1), RecentDeletes::default()))
     }
 }

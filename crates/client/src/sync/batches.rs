@@ -102,7 +102,7 @@ fn push_batch(
     let visible_ids: Vec<_> = visible.map(Commit::id).collect();
     let sent = SentCommits::mark_in_doubt(exchange.update, batch)?;
     // The marks are saved before the request leaves, also if the lock is kept.
-    exchange.update.save()?;
+    exchange.update.save_push_mark()?;
 
     let mut is_unanswered = false;
     let (result, must_restart) = exchange.run_unlocked(|remote, stores| {

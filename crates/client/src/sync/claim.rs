@@ -70,7 +70,7 @@ impl Update {
         self.is_claiming = true;
         let report =
             Exchange::run_operation(self, connections, None, LockPolicy::Keep, |exchange| {
-                exchange.update.state.claim_in_doubt =
+                exchange.update.state.delivery.claim_in_doubt =
                     Some(exchange.update.stores.get_nodes().put_object(&claim, &[])?);
                 let result = exchange.run_with_restarts(|exchange| {
                     select_upstream(exchange, Attachment::Push)?;
@@ -99,9 +99,9 @@ impl Update {
                     _ => true,
                 };
                 if result.as_ref().is_err_and(|error| !is_open(error)) {
-                    exchange.update.state.claim_in_doubt = None;
+                    exchange.update.state.delivery.claim_in_doubt = None;
                 }
-                let may_have_won = exchange.update.state.claim_in_doubt.is_some()
+                let may_have_won = exchange.update.state.delivery.claim_in_doubt.is_some()
                     || id.is_some_and(|id| exchange.report.acknowledged_commits.contains(&id));
                 result.map_err(|error| if may_have_won { error.into_in_doubt() } else { error })
             })?;
@@ -137,10 +137,15 @@ impl Update {
         if self.state.has_push_in_doubt() {
             let remote = upstream.as_ref().map(|upstream| upstream.remote.as_str());
             let mut exchange = Exchange::new(self, connections, remote, LockPolicy::Release)?;
-            exchange.run_with_restarts(|exchange| {
+            let result = exchange.run_with_restarts(|exchange| {
                 require_same_branch(exchange.update)?;
                 settle_pushes(exchange).map(drop)
-            })?;
+            });
+            if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Unauthorized) {
+                self.state.delivery.record_unauthorized_settlement();
+                self.save()?;
+            }
+            result?;
             self.save()?;
         }
         require_same_branch(self)?;
@@ -220,7 +225,7 @@ pub(super) fn push_claim(
     if let Some(refusal) = refusal
         && (!has_earlier_attempt || !settle_pushes(exchange)?.contains(&claim.commit.id()))
     {
-        exchange.update.state.claim_in_doubt = None;
+        exchange.update.state.delivery.claim_in_doubt = None;
         return Err(refusal.into());
     }
     let is_logged = claim.guard.has_matched_rows;
@@ -229,7 +234,7 @@ pub(super) fn push_claim(
         // The next pull brings the claim's rows, if it has any.
         return Ok(exchange.update.record_claim_acceptance()?);
     };
-    exchange.update.state.claim_in_doubt = None;
+    exchange.update.state.delivery.claim_in_doubt = None;
     *exchange.update.edit_working_set() = edited.get_working_set().clone();
     exchange.update.append_commit(claim.commit.clone())?;
     let end_position = exchange.update.get_head().get_end_position();
@@ -305,7 +310,8 @@ fn record_settlement(
         exchange.report.acknowledged_commits.push(claim.commit.id());
         exchange.update.record_claim_acceptance()?;
     } else {
-        exchange.has_discarded_claim |= exchange.update.state.claim_in_doubt.take().is_some();
+        exchange.has_discarded_claim |=
+            exchange.update.state.delivery.claim_in_doubt.take().is_some();
     }
     Ok(accepted)
 }

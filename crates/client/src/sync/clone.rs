@@ -102,7 +102,6 @@ pub(crate) fn create_clone(
         database_id: remote.database_id,
         leader_hint: remote.client.get_leader_hint(),
         is_first: true,
-        ..RemoteConfig::default()
     };
     let storage =
         CloneStorage::create(directory, stores, Arc::clone(options), maintenance, |state| {

@@ -17,7 +17,7 @@ use super::report::{Meter, SyncReport};
 use crate::announcement::announce_clone;
 use crate::connections::ConnectionCache;
 use crate::remote::{RemoteBranch, create_identity, list_work_versions};
-use crate::storage::{CloneState, RemoteConfig, Stores, Update, Workspace};
+use crate::storage::{CloneState, Stores, Update, Workspace};
 use crate::{Error, Result};
 
 /// After this many restarts an operation keeps the lock, so that other processes cannot starve it.
@@ -223,13 +223,12 @@ impl ReleasedState {
     /// uncommitted changes. Each earlier commit then has the same position and the same status.
     fn is_extended_by(&self, workspace: &Workspace) -> bool {
         let (old, new, head) = (&self.state, &workspace.state, workspace.get_head());
-        let get_epoch = |config: &RemoteConfig| config.push_epoch;
         (old.id, old.mode, &old.branch_name) == (new.id, new.mode, &new.branch_name)
             && old.branch.upstream == new.branch.upstream
             && old.branch.published == new.branch.published
             && old.branch.progress == new.branch.progress
-            && old.remotes.values().map(get_epoch).eq(new.remotes.values().map(get_epoch))
-            && old.claim_in_doubt == new.claim_in_doubt
+            && old.remotes.len() == new.remotes.len()
+            && old.delivery.is_continued_by(&new.delivery)
             && old.stopped_merge == new.stopped_merge
             && self.chain_hash == head.get_chain_hash()
             // After an error, the restart reads the log again and reports it.

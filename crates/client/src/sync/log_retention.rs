@@ -26,7 +26,7 @@ impl Workspace {
 /// Returns the most missed commits that the clone downloads in order to continue its log. One that has
 /// pushed may hold the only copy of its own commits after a restore.
 fn get_max_gap(workspace: &Workspace) -> u64 {
-    if workspace.state.push_count > 0 { u64::MAX } else { MAX_GAP_COMMIT_COUNT }
+    if workspace.state.delivery.has_pushed() { u64::MAX } else { MAX_GAP_COMMIT_COUNT }
 }
 
 /// Gives the mirror of `fetched` the published entries that only the clone holds. Returns whether it

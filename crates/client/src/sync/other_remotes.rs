@@ -58,23 +58,14 @@ pub(super) fn restore_upstream(
     record_pushed_commits(workspace, &head, &state)?;
     record_unsettled_push(&mut workspace.state, &state);
     let BranchState { upstream, progress, .. } = former.state;
-    if let Some(upstream) = upstream.as_ref().filter(|_| progress.has_commits_in_doubt())
-        && let Some(config) = workspace.state.remotes.get_mut(&upstream.remote)
-    {
-        config.unsettled_branches.remove(&upstream.branch);
-    }
+    upstream.iter().for_each(|it| workspace.state.delivery.reattach_progress(it, &progress));
     (workspace.state.branch.upstream, workspace.state.branch.progress) = (upstream, progress);
     Ok(())
 }
 
 /// Moves the doubt of `branch`, whose progress is about to be discarded, to its upstream's record.
 pub(crate) fn record_unsettled_push(state: &mut CloneState, branch: &BranchState) {
-    if let Some(upstream) =
-        branch.upstream.as_ref().filter(|_| branch.progress.has_commits_in_doubt())
-        && let Some(config) = state.remotes.get_mut(&upstream.remote)
-    {
-        config.unsettled_branches.insert(upstream.branch.clone());
-    }
+    branch.upstream.iter().for_each(|it| state.delivery.detach_progress(it, &branch.progress));
 }
 
 impl Update {
@@ -118,8 +109,7 @@ impl Update {
                 None => fence_pushes(&mut remote)?,
             }
             remote.record_contact(self);
-            let config = self.state.remotes.entry(remote.upstream.remote);
-            config.and_modify(|it| _ = it.unsettled_branches.remove(name));
+            self.state.delivery.record_fence(&remote.upstream);
         }
         Ok(())
     }
@@ -132,14 +122,17 @@ fn list_unsettled_remotes(
     name: &str,
 ) -> Result<Vec<RemoteBranch>> {
     let Workspace { stores, state, .. } = workspace;
-    let configs = state.remotes.iter().filter(|(_, it)| it.unsettled_branches.contains(name));
-    let open_branch = |(remote_name, _): (&String, _)| {
-        let upstream = Upstream::new(remote_name, name);
+    let open_branch = |upstream: Upstream| {
         let mut remote = connections.get_anonymous_branch(stores, state, upstream)?;
-        remote.identity = Some(create_identity(workspace, remote_name)?);
+        remote.identity = Some(create_identity(workspace, &remote.upstream.remote)?);
         Ok(remote)
     };
-    configs.map(open_branch).collect()
+    state
+        .delivery
+        .list_unsettled_upstreams()
+        .filter(|it| it.branch == name)
+        .map(open_branch)
+        .collect()
 }
 
 fn fence_pushes(remote: &mut RemoteBranch) -> Result<()> {

@@ -121,9 +121,9 @@ fn fetch_and_merge(
     };
     let (update, remote_version) = (&mut *exchange.update, SchemaVersion(chain.len() as u32));
     update.state.branch.progress.upstream_version = remote_version;
-    // A clone that has never pushed has doubts only as a copy, and no request of its own to fence.
-    if update.state.push_count == 0 && update.get_version() >= remote_version {
-        update.state.branch.progress.mark_settled();
+    if update.get_version() >= remote_version {
+        let state = &mut update.state;
+        state.delivery.record_complete_pull(&mut state.branch.progress);
     }
     update.release_unused_local_tables()?;
     if update.get_version() < remote_version {

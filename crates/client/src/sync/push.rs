@@ -86,7 +86,7 @@ pub(super) fn push_commits(
             // The claim cannot be sent again, so only a settlement ends its doubt.
             Err(Interruption::Failure(error))
                 if error.get_code() == ErrorCode::SchemaVersion
-                    && exchange.update.state.claim_in_doubt.is_some() =>
+                    && exchange.update.state.delivery.claim_in_doubt.is_some() =>
             {
                 settle_pushes(exchange)?;
                 return request_pull_of_claim(exchange).ok_or(error.into());
@@ -147,7 +147,7 @@ pub(super) fn push_commits(
 fn request_pull_of_claim(exchange: &Exchange) -> Option<PushResult> {
     let tip = exchange.update.get_head().get_tip();
     let refusal = Refusal { conflicts: Vec::new(), tip, fetched: None };
-    exchange.update.state.claim_in_doubt.map(|_| PushResult::Refused(refusal))
+    exchange.update.state.delivery.claim_in_doubt.map(|_| PushResult::Refused(refusal))
 }
 
 /// Returns whether the remote branch lacks migrations that it had published and that the default branch

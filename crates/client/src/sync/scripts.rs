@@ -194,10 +194,10 @@ impl RequestRun {
         let Upstream { remote: remote_name, branch: branch_name, .. } =
             exchange.remote.upstream.clone();
         let record = RecordedRequest { remote_name, branch_name, request: request.clone() };
-        let previous = update.state.request_in_doubt;
+        let previous = update.state.delivery.request_in_doubt;
         update.set_request(self.batch.slot, Some(record))?;
         // The operation saves the state again when it ends, so that must not have an unsent request.
-        update.save().inspect_err(|_| update.state.request_in_doubt = previous)?;
+        update.save().inspect_err(|_| update.state.delivery.request_in_doubt = previous)?;
         self.is_recorded = true;
         Ok(SyncRequest { required_entry, scripts: Some(request.into()), ..SyncRequest::default() })
     }
@@ -252,7 +252,7 @@ pub(super) fn settle_request(
     connections: &ConnectionCache,
     sync: impl FnOnce(Update) -> Result<SyncReport>,
 ) -> Result<SyncReport> {
-    if update.state.request_in_doubt.is_none() {
+    if update.state.delivery.request_in_doubt.is_none() {
         return sync(update);
     }
     let storage = update.storage.clone();

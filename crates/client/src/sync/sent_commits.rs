@@ -10,16 +10,14 @@ use anabranch_history::{Branch, Commit, CommitId, EntryReference};
 use crate::Result;
 use crate::pending::{PendingCommit, list_unacknowledged_commits};
 use crate::revisions::{forget_sent_commits, record_sent_commits};
-use crate::storage::{PushProgress, Upstream, Workspace};
+use crate::storage::{PushProgress, PushTicket, Upstream, Workspace};
 
 /// The commits of one request, which are marked as in doubt.
 pub(super) struct SentCommits<'a> {
     batch: &'a [PendingCommit],
     branch_name: String,
     upstream: Option<Upstream>,
-    earlier_progress: PushProgress,
-    /// The clone's push count, including this request.
-    push_count: u64,
+    ticket: PushTicket,
     /// The commits that this request added to the record of those that other branches have too.
     shared_ids: Vec<CommitId>,
 }
@@ -28,15 +26,13 @@ impl<'a> SentCommits<'a> {
     /// Marks `batch`, the oldest unacknowledged commits, as in doubt. The caller saves that.
     pub fn mark_in_doubt(workspace: &mut Workspace, batch: &'a [PendingCommit]) -> Result<Self> {
         let commits: Vec<Commit> = batch.iter().map(|pending| pending.commit.clone()).collect();
-        let earlier_progress = workspace.state.branch.progress.clone();
-        workspace.state.branch.progress.mark_in_doubt(&commits);
-        workspace.state.push_count += u64::from(!batch.is_empty());
+        let state = &mut workspace.state;
+        let ticket = state.delivery.begin_push(&mut state.branch.progress, &commits);
         Ok(Self {
             batch,
             branch_name: workspace.state.branch_name.clone(),
             upstream: workspace.state.branch.upstream.clone(),
-            earlier_progress,
-            push_count: workspace.state.push_count,
+            ticket,
             shared_ids: record_sent_commits(workspace, &commits)?,
         })
     }
@@ -80,18 +76,20 @@ impl<'a> SentCommits<'a> {
     /// Records that no attempt of the request can deliver the commits. They stay in doubt if
     /// another process has pushed since, because the same marks cover its request.
     pub fn record_refusal(self, workspace: &mut Workspace, is_branch_changed: bool) -> Result<()> {
-        let is_last_push = workspace.state.push_count == self.push_count;
-        let Some(last) = self.batch.last().filter(|_| is_last_push) else { return Ok(()) };
-        workspace.state.push_count -= 1;
+        let delivery = &mut workspace.state.delivery;
+        let last = self.batch.last().filter(|_| delivery.withdraw_push(&self.ticket));
+        let (Some(last), earlier_progress) = (last, &self.ticket.earlier_progress) else {
+            return Ok(());
+        };
         forget_sent_commits(workspace, &self.shared_ids)?;
         if !is_branch_changed {
-            workspace.state.branch.progress.copy_commits_in_doubt(&self.earlier_progress);
+            workspace.state.branch.progress.copy_commits_in_doubt(earlier_progress);
             return Ok(());
         }
         self.edit_progress(workspace, |progress, unacknowledged| {
             if progress.ends_push_in_doubt(last.commit.id()) {
                 let mut commits = unacknowledged.iter().map(|pending| &pending.commit);
-                let earlier = commits.rfind(|it| self.earlier_progress.ends_push_in_doubt(it.id()));
+                let earlier = commits.rfind(|it| earlier_progress.ends_push_in_doubt(it.id()));
                 progress.mark_settled();
                 progress.mark_in_doubt(earlier);
             }

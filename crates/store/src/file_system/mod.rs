@@ -136,6 +136,12 @@ pub trait File: Send + Sync {
     /// Returns the current attributes.
     fn get_metadata(&self) -> io::Result<FileMetadata>;
 
+    /// Returns an ID of the file's mount that no other mount or boot has, if the system tells. While it
+    /// stays the same, no crash has dropped the file's unsynced writes.
+    fn get_mount_id(&self) -> Option<u64> {
+        None
+    }
+
     /// Takes an advisory lock on `range` unless another open file holds a conflicting one, even in
     /// this process. The lock ends when the file is closed or its process dies. The range may lie
     /// beyond the end of the file, up to `i64::MAX`.

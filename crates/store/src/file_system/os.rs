@@ -273,6 +273,16 @@ impl File for OsFile {
         self.file.metadata().map(convert_metadata)
     }
 
+    #[cfg(target_os = "linux")]
+    fn get_mount_id(&self) -> Option<u64> {
+        use rustix::fs::{AtFlags, StatxFlags, statx};
+        // `STATX_MNT_ID_UNIQUE` of Linux 6.8. An older kernel only has an ID that it reuses.
+        const UNIQUE_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+        let status = statx(&self.file, "", AtFlags::EMPTY_PATH, UNIQUE_ID).ok()?;
+        let ids = [OsFileSystem.get_boot_id()?, status.stx_mnt_id].map(u64::to_le_bytes);
+        (status.stx_mask & UNIQUE_ID.bits() != 0).then(|| xxh3_64(ids.as_flattened()))
+    }
+
     fn try_lock(&self, range: Range<u64>, mode: LockMode) -> io::Result<bool> {
         let lock_type = if mode == LockMode::Shared { libc::F_RDLCK } else { libc::F_WRLCK };
         match self.control_lock(libc::F_OFD_SETLK, lock_type as _, range) {

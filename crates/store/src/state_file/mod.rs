@@ -14,7 +14,7 @@ mod slot;
 
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anabranch_base::{decode, encode};
@@ -164,6 +164,7 @@ pub struct StateFile {
     file: Arc<dyn File>,
     /// The attributes when the file was opened.
     metadata: FileMetadata,
+    mount_id: OnceLock<Option<u64>>,
 }
 
 impl StateFile {
@@ -192,7 +193,7 @@ impl StateFile {
         let file = ignore_not_found(open_existing(&*file_system, path)).with_path("open", path)?;
         let file = file.ok_or_else(|| StoreError::NotFound(path.to_owned()))?;
         let metadata = file.get_metadata().with_path("stat", path)?;
-        Ok(Self { file_system, path: path.to_owned(), file, metadata })
+        Ok(Self { file_system, path: path.to_owned(), file, metadata, mount_id: OnceLock::new() })
     }
 
     /// Returns the path that the file was opened with.
@@ -203,6 +204,11 @@ impl StateFile {
     /// Returns the identity of the inode, which a move preserves and a copy does not.
     pub fn get_identity(&self) -> FileIdentity {
         self.metadata.identity
+    }
+
+    /// See [`File::get_mount_id`].
+    pub fn get_mount_id(&self) -> Option<u64> {
+        *self.mount_id.get_or_init(|| self.file.get_mount_id())
     }
 
     /// Returns whether the file had a second name when it was opened.
@@ -264,10 +270,21 @@ impl StateFile {
     /// that `contents` refers to must already be durable. After [`StoreError::InDoubt`], either state
     /// is current, and a power loss can change which. After any other error, the old one is.
     pub fn replace(&self, current: &State, contents: StateContents) -> Result<State> {
+        self.replace_annotated(current, contents, &[])
+    }
+
+    /// Like [`StateFile::replace`], and the successor has `annotation` once it is durable.
+    pub fn replace_annotated(
+        &self,
+        current: &State,
+        contents: StateContents,
+        annotation: &[u8],
+    ) -> Result<State> {
+        StoreError::check_length("state annotation", annotation.len(), MAX_ANNOTATION_LENGTH)?;
         let generation = current.generation + 1;
         let record = contents.encode_record(generation, FORMAT_VERSION)?;
         self.make_durable(current)?;
-        let marker = Marker::new(generation, &record);
+        let marker = Marker { annotation: annotation.to_vec(), ..Marker::new(generation, &record) };
         if let Err(error) = self.publish(&record, &marker, current.successor_capacity) {
             if !current.annotation.is_empty() {
                 // A failed sync lets the kernel drop the page of the marker without writing it.
@@ -287,7 +304,7 @@ impl StateFile {
         Ok(State {
             generation,
             contents,
-            annotation: Vec::new(),
+            annotation: annotation.to_vec(),
             checksum: marker.checksum,
             format_version: FORMAT_VERSION,
             marker,

@@ -97,7 +97,9 @@ impl Arguments {
 }
 
 pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
-    let repository = context.open_repository()?;
+    let mut options = context.create_options()?;
+    options.defers_push_marks |= arguments.sync;
+    let repository = context.open_repository_with(options)?;
     let is_scripted = context.output.is_json()
         || arguments.commit.is_some()
         || arguments.expect_rows.is_some()

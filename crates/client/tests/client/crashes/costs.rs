@@ -47,8 +47,8 @@ fn small_commit_and_its_sync_make_few_file_operations() {
         assert_eq!((commit.write_count, commit.sync_count), (2, 1), "{commit:?}");
         assert!(commit.state_read_count <= 12 && commit.segment_listing_count <= 2, "{commit:?}");
         assert!(commit.operation_count <= 70, "{commit:?}");
-        // The commits in doubt, the pulled entry, and the state.
-        assert_eq!(sync.sync_count, 3, "{sync:?}");
+        // The pulled entry, and the state.
+        assert_eq!(sync.sync_count, 2, "{sync:?}");
         assert!(sync.state_read_count <= 12 && sync.segment_listing_count <= 8, "{sync:?}");
         assert!(sync.operation_count <= 150, "{sync:?}");
     });

@@ -2,8 +2,10 @@
 
 use std::path::Path;
 
-use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions, ResetMode, Side};
-use anabranch_store::StateFile;
+use anabranch_client::{
+    ConflictPolicy, ErrorCode, Options, PushOptions, Repository, ResetMode, Side,
+};
+use anabranch_store::{FileSystem, OpenMode, StateFile};
 
 use super::host::{Fault, Host, INITIAL_SEED, VICTIM};
 use crate::support::{
@@ -66,7 +68,9 @@ fn reset_of_an_unsent_commit_contacts_the_remote_only_after_a_reboot() {
 fn commits_are_durably_in_doubt_before_their_request_leaves() {
     run_with_both_stores(|remote| {
         let host = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
-        let victim = host.create_clone(VICTIM).unwrap();
+        host.create_clone(VICTIM).unwrap();
+        let options = Options { defers_push_marks: false, ..host.get_options() };
+        let victim = remote.wrap(Repository::open(Path::new(VICTIM), options).unwrap());
         victim.commit_sql(INCREMENT);
         let (client, other) =
             (victim.get_remote_client(None).unwrap(), host.process.spawn_process());
@@ -81,6 +85,61 @@ fn commits_are_durably_in_doubt_before_their_request_leaves() {
         });
         victim.push(PushOptions::default()).unwrap();
         host.process.set_operation_hook(|| {});
+    });
+}
+
+/// The names of replaced commits keep the rows right even without a mark, so the refusal is the evidence.
+#[test]
+fn reset_removes_no_delivered_commit_however_its_unsynced_mark_is_lost() {
+    let state_path = Path::new(VICTIM).join(".anabranch/state");
+    let lose_mark = |host: &mut Host, loss| match loss {
+        "power loss" => host.process = host.process.lose_all_unsynced(),
+        "remount" => host.process = host.process.crash_and_remount(),
+        "damaged marker" => host.process.flip_byte(&state_path, 0).unwrap(),
+        _ => {}
+    };
+    let losses = ["none", "power loss", "remount", "damaged marker"];
+    run_with_both_stores(|remote| {
+        for (loss, has_synced) in losses.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let create_host = |seed| {
+                let host = Host::create(remote, seed, TRACKER_ROWS);
+                let victim = host.create_clone(VICTIM).unwrap();
+                if has_synced {
+                    commit_title(&victim, "earlier");
+                    victim.sync();
+                }
+                victim.commit_sql(INCREMENT);
+                // The annotation from before the push is on the disk, so it returns after a crash.
+                let file = host.process.open(&state_path, OpenMode::ReadWrite).unwrap();
+                file.sync_data().unwrap();
+                host
+            };
+            let sync = |host: &Host| host.open_clone(VICTIM)?.try_sync().map(drop);
+            let mut settled_count = 0;
+            for step in 0..=create_host(INITIAL_SEED).count_steps(sync) {
+                let mut host = create_host(Fault::Kill.derive_seed(step));
+                let initial_root = host.get_remote_root();
+                host.run_with_fault(Fault::Kill, step, sync).ok();
+                lose_mark(&mut host, loss);
+                let victim = host.open_clone(VICTIM).unwrap();
+                // A write that loads no workspace must not hide the loss.
+                victim.set_remote_url("origin", &victim.list_remotes().unwrap()[0].1).unwrap();
+                let (is_delivered, unpushed_count) =
+                    (host.get_remote_root() != initial_root, victim.count_unpushed());
+                let error_code =
+                    victim.reset("HEAD~1", ResetMode::KeepChanges).err().map(|it| it.get_code());
+                assert_eq!(
+                    error_code,
+                    is_delivered.then_some(ErrorCode::Usage),
+                    "{loss} at {step}"
+                );
+                settled_count += u64::from(is_delivered) * unpushed_count;
+                assert_eq!(victim.commit("again").unwrap().is_none(), is_delivered);
+                victim.sync();
+                assert_eq!(victim.query("SELECT view_count FROM issues"), "1, 1");
+            }
+            assert!(settled_count > 0, "{loss} lost no acknowledgement");
+        }
     });
 }
 

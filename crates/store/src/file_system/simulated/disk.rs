@@ -21,6 +21,7 @@ pub struct Disk {
     pub is_sync_ignored: bool,
     pub time: Duration,
     pub boot_id: u64,
+    pub mount_id: u64,
     pub machine_id: Option<u64>,
     /// Directory operations that a sync of either of their directories made durable.
     pub durable_operations: BTreeMap<u64, bool>,
@@ -38,6 +39,7 @@ impl Disk {
             is_sync_ignored: false,
             time: Duration::ZERO,
             boot_id: 0,
+            mount_id: 0,
             machine_id: None,
             durable_operations: BTreeMap::new(),
             last_id: 0,
@@ -47,8 +49,8 @@ impl Disk {
     /// Returns a disk without processes on which the current files are durable.
     pub fn copy(&self, seed: u64) -> Self {
         let root = Inode::copy_tree(&self.root, &mut BTreeMap::new());
-        let Self { last_id, time, boot_id, machine_id, .. } = *self;
-        Self { root, last_id, time, boot_id, machine_id, ..Self::new(seed) }
+        let Self { last_id, time, boot_id, mount_id, machine_id, .. } = *self;
+        Self { root, last_id, time, boot_id, mount_id, machine_id, ..Self::new(seed) }
     }
 
     /// Returns a new ID for a process, inode, open file or operation.
@@ -144,6 +146,7 @@ impl Disk {
     pub fn lose_power(&mut self, probability: Option<f64>) {
         self.live_processes.clear();
         self.boot_id += 1;
+        self.mount_id += 1;
         let mut random = StdRng::seed_from_u64(self.random.random());
         let probability =
             probability.unwrap_or_else(|| [0.0, 0.3, 0.6, 0.95][random.random_range(0..4)]);

@@ -109,6 +109,10 @@ impl File for SimulatedFile {
         Ok(super::get_inode_metadata(&self.inode))
     }
 
+    fn get_mount_id(&self) -> Option<u64> {
+        Some(self.process.disk.lock().mount_id)
+    }
+
     fn try_lock(&self, range: Range<u64>, mode: LockMode) -> io::Result<bool> {
         if mode == LockMode::Exclusive {
             self.check_writable()?;

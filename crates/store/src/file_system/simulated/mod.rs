@@ -97,6 +97,15 @@ impl SimulatedFileSystem {
         self.spawn_process()
     }
 
+    /// Like [`SimulatedFileSystem::lose_power`], but only the file system crashes, so the boot ID stays.
+    pub fn crash_and_remount(&self) -> Self {
+        let mut disk = self.disk.lock();
+        disk.lose_power(None);
+        disk.boot_id -= 1;
+        drop(disk);
+        self.spawn_process()
+    }
+
     /// Like [`SimulatedFileSystem::lose_power`], but keeps no unsynced change.
     pub fn lose_all_unsynced(&self) -> Self {
         self.disk.lock().lose_power(Some(0.0));

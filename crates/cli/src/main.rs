@@ -47,7 +47,9 @@ fn run_command(command_line: CommandLine) -> u8 {
         Err(error) => return context.finish(Err(error)),
     };
     let idempotence = command_line.command.classify_for_forwarding();
-    if let Some(status) = idempotence.and_then(|it| forwarding::forward_command(it, &mut context)) {
+    if let Some(status) =
+        idempotence.and_then(|it| forwarding::finish_forwarded_command(it, &mut context))
+    {
         return status;
     }
     let starts_daemon = command_line.command.starts_daemon();

@@ -83,7 +83,12 @@ impl Repository {
     /// Returns the shared store of the clone that [`Repository::open`] would open, or else the
     /// clone's own store. It reads only the state file.
     pub fn find_store_directory(directory: &Path) -> Result<PathBuf> {
-        CloneStorage::find_store_directory(directory)
+        Ok(CloneStorage::inspect_clone(directory)?.0)
+    }
+
+    /// Like [`Repository::find_store_directory`], with a number that each durable change of the clone raises.
+    pub fn inspect_clone(directory: &Path) -> Result<(PathBuf, u64)> {
+        CloneStorage::inspect_clone(directory)
     }
 
     fn assemble(

@@ -1,7 +1,7 @@
 //! The socket between a client and a worker, and its messages.
 //!
-//! The worker sends [`Event::Ready`], the client sends a [`Request`], and the worker sends the other
-//! events in order. The address depends on the release, so the messages have no version.
+//! The client sends a [`Request`], and the worker sends the events in order, so each process is woken
+//! once. The address depends on the release, so the messages have no version.
 
 use std::ffi::OsString;
 use std::io::{self, IoSlice, IoSliceMut};
@@ -19,7 +19,7 @@ use rustix::net::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const MAX_FILE_COUNT: usize = 3;
+const MAX_FILE_COUNT: usize = 4;
 const CONTROL_LENGTH: usize = rustix::cmsg_space!(ScmRights(MAX_FILE_COUNT));
 
 /// What a [`Channel`] carries.
@@ -28,7 +28,7 @@ pub trait Message: Serialize + DeserializeOwned {
     const MAX_LENGTH: usize;
 }
 
-/// Carries the client's stdout, stderr and current directory.
+/// Carries the read end of a kill pipe, and the client's stdout, stderr and current directory.
 #[derive(Serialize, Deserialize)]
 pub struct Request {
     /// The command line, starting with the program's name.
@@ -46,8 +46,6 @@ impl Message for Request {
 /// How far a worker has come.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Event {
-    /// Carries the write end of a [`crate::KillPipe`].
-    Ready,
     /// The command may have effects from now on.
     Started,
     /// The command's result may reach stdout from now on.
@@ -77,6 +75,8 @@ impl Listener {
 
     /// Takes the queued client and frees the address, so that nobody waits for a busy worker.
     pub fn accept(self) -> io::Result<Channel> {
+        // A further client must not arm a kill pipe that this worker will never disarm.
+        net::shutdown(&self.0, Shutdown::Read)?;
         Ok(Channel(net::accept_with(&self.0, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK)?))
     }
 }

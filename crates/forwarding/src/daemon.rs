@@ -47,6 +47,8 @@ pub struct CloneUse {
     pub branch: Option<String>,
     /// The command's [`crate::compute_fingerprint`], unless it is never forwarded.
     pub fingerprint: Option<[u8; 32]>,
+    /// Whether a worker has run the command.
+    pub is_forwarded: bool,
 }
 
 /// What is needed to connect to a remote. The daemon sends it to its workers.

@@ -15,7 +15,7 @@ use rustix::process::{Pid, Signal, geteuid, getpid, getpriority_process, kill_pr
 use serde::Serialize;
 
 use crate::channel::Channel;
-use crate::{AUTHOR_VARIABLE, DAEMON_VARIABLE, TOKEN_VARIABLE, WORKER_COUNT};
+use crate::{AUTHOR_VARIABLE, DAEMON_VARIABLE, MAX_WORKER_COUNT, TOKEN_VARIABLE};
 
 /// The prefixes of the variables that this program, its libraries or the dynamic loader read.
 const VARIABLE_PREFIXES: [&str; 11] = [
@@ -52,7 +52,7 @@ pub fn list_addresses(
 ) -> io::Result<Vec<SocketAddrUnix>> {
     let fields = (describe_environment(executable)?, read_file_id(store_directory)?);
     let hash = format_hash(&compute_hash(&encode(&fields)));
-    let names = (0..WORKER_COUNT).map(|index| format!("anabranch-worker-{hash:.32}-{index}"));
+    let names = (0..MAX_WORKER_COUNT).map(|index| format!("anabranch-worker-{hash:.32}-{index}"));
     names.map(|name| Ok(SocketAddrUnix::new_abstract_name(name.as_bytes())?)).collect()
 }
 

@@ -5,24 +5,21 @@
 
 use std::io;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
 use anabranch_base::ErrorCode;
 use anabranch_client::Repository;
-use anabranch_forwarding::{Event, LOST_WORKER_VARIABLE, forward_command};
+use anabranch_forwarding::{LOST_WORKER_VARIABLE, Outcome, forward_command};
 
 fn main() -> ExitCode {
     let own_path = std::env::current_exe().unwrap_or_default();
     let executable = own_path.with_file_name("anabranch");
-    let find_store = || Repository::find_store_directory(&guess_clone_directory()?).ok();
-    let lost_worker = match forward_command(&executable, find_store) {
-        Event::Ready => None,
-        Event::Started => Some("started"),
-        Event::Executed => Some("executed"),
-        Event::Exited { status } => return status.into(),
+    let loss = match forward_command(&executable, |it| Repository::inspect_clone(it).ok()) {
+        Outcome::NotStarted => None,
+        Outcome::Lost(loss) => Some(loss),
+        Outcome::Exited(status) => return status.into(),
     };
-    let variable = lost_worker.map(|value| (LOST_WORKER_VARIABLE, value));
+    let variable = loss.map(|loss| (LOST_WORKER_VARIABLE, loss.get_name()));
     let mut command = Command::new(&executable);
     // Executing a renamed copy of this program, or a link to it, would never end.
     let error = match executable.canonicalize() {
@@ -32,15 +29,5 @@ fn main() -> ExitCode {
         _ => io::Error::other("the full program must be in the directory of anabranch-forward"),
     };
     eprintln!("error: cannot execute {}: {error}", executable.display());
-    lost_worker.map_or(ErrorCode::Io, |_| ErrorCode::InDoubt).get_exit_status().into()
-}
-
-/// Returns the directory of a command that workers run. A wrong guess costs only time, because the
-/// worker parses the arguments itself and refuses what it must not run.
-fn guess_clone_directory() -> Option<PathBuf> {
-    let arguments: Vec<_> = std::env::args_os().skip(1).collect();
-    let names = ["commit", "pull", "push", "sql", "status", "sync"];
-    arguments.iter().find(|argument| names.iter().any(|name| argument == name))?;
-    let directory = arguments.into_iter().skip_while(|argument| argument != "-C").nth(1);
-    Some(directory.map_or(".".into(), PathBuf::from))
+    loss.map_or(ErrorCode::Io, |_| ErrorCode::InDoubt).get_exit_status().into()
 }

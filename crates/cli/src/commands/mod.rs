@@ -125,6 +125,7 @@ impl Command {
             Self::Status(_) | Self::Sync(_) => Some(Idempotence::Idempotent),
             Self::Pull(arguments) if !arguments.is_waiting() => Some(Idempotence::Idempotent),
             Self::Push(arguments) if arguments.is_ordinary() => Some(Idempotence::Idempotent),
+            Self::Migrate(arguments) if arguments.is_ordinary() => Some(Idempotence::Idempotent),
             Self::Commit(_) => Some(Idempotence::NotIdempotent),
             Self::Sql(arguments) if arguments.has_script() => Some(Idempotence::NotIdempotent),
             _ => None,

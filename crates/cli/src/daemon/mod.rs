@@ -59,7 +59,8 @@ impl DaemonSettings {
     /// Tells the daemon of `repository` that this process has used it, and starts one if there is none.
     pub fn announce_use(self, repository: &Repository, is_forwardable: bool) -> Option<()> {
         let target = self.is_enabled.then(|| repository.get_daemon_target().ok())???;
-        let request = create_request(&target, get_variable(TOKEN_VARIABLE), is_forwardable)?;
+        let clone_use = describe_use(&target, get_variable(TOKEN_VARIABLE), is_forwardable)?;
+        let request = DaemonRequest::RecordUse(clone_use);
         let address = DaemonAddress::new(&target.store_directory).ok()?;
         match address.connect() {
             Ok((channel, _)) => channel.send(&request, &[]).ok(),
@@ -83,23 +84,25 @@ impl DaemonSettings {
 /// Tells the daemon that a worker has used `target` for a command whose `ANABRANCH_TOKEN` is `token`.
 pub fn announce_forwarded_use(target: &DaemonTarget, token: Option<String>) -> Option<()> {
     let (channel, _) = DaemonAddress::new(&target.store_directory).ok()?.connect().ok()?;
-    channel.send(&create_request(target, token, true)?, &[]).ok()
+    let clone_use = CloneUse { is_forwarded: true, ..describe_use(target, token, true)? };
+    channel.send(&DaemonRequest::RecordUse(clone_use), &[]).ok()
 }
 
 /// Returns `None` if the command has no credentials for the remote.
-fn create_request(
+fn describe_use(
     target: &DaemonTarget,
     token: Option<String>,
     is_forwardable: bool,
-) -> Option<DaemonRequest> {
+) -> Option<CloneUse> {
     let Credentials { token, ca_certificate } = load_credentials(&target.url, token).ok()?;
     let (url, leader_hint) = (target.url.to_string(), target.leader_hint.clone());
-    Some(DaemonRequest::RecordUse(CloneUse {
+    Some(CloneUse {
         clone_directory: target.clone_directory.clone().into(),
         remote: RemoteAccess { url, leader_hint, token, ca_certificate },
         branch: target.branch.clone(),
         fingerprint: is_forwardable.then(|| *FINGERPRINT).flatten(),
-    }))
+        is_forwarded: false,
+    })
 }
 
 /// Binds `address`, queues `request` and passes the socket to a new daemon. Of several concurrent

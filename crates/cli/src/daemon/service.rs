@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anabranch_client::{Options, Repository};
 use anabranch_forwarding::{
-    CloneUse, DaemonAddress, DaemonListener, DaemonRequest, DaemonStatus, WORKER_COUNT,
-    read_file_id, wait_for_events,
+    CloneUse, DaemonAddress, DaemonListener, DaemonRequest, DaemonStatus, read_file_id,
+    wait_for_events,
 };
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::{FdFlags, fcntl_getfd};
@@ -27,6 +27,9 @@ pub const TICK: Duration = Duration::from_millis(250);
 /// none for [`MISMATCH_TIMEOUT`]. The next command then starts one with its own environment.
 const MAX_MISMATCH_COUNT: u32 = 3;
 const MISMATCH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The number of workers of a shared store, unless commands find all of them busy.
+const WORKER_COUNT: usize = 4;
 
 /// Runs the daemon that a command has started, whose socket is stdin.
 pub fn run_automatic_daemon(store_directory: &Path, context: &Context) -> Result<()> {
@@ -142,6 +145,9 @@ impl Service {
             None => {}
             own if own == *FINGERPRINT => {
                 (self.last_match_time, self.mismatch_count) = (Instant::now(), 0);
+                if !clone_use.is_forwarded {
+                    self.workers.add_worker();
+                }
             }
             Some(_) => self.mismatch_count += 1,
         }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::{Duration, Instant};
 
-use anabranch_forwarding::{Channel, RemoteAccess, is_enabled};
+use anabranch_forwarding::{Channel, MAX_WORKER_COUNT, RemoteAccess, is_enabled};
 
 use super::create_own_command;
 
@@ -15,6 +15,10 @@ use super::create_own_command;
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 /// The least time between two starts of one worker.
 const RESTART_INTERVAL: Duration = Duration::from_millis(200);
+/// A command may have looked for a worker this long before it reports that it found none.
+const STARTUP_DURATION: Duration = Duration::from_secs(1);
+/// The added workers are stopped when no command has lacked a worker for this long.
+const SURPLUS_TIMEOUT: Duration = Duration::from_secs(300);
 /// The number of pairs of a remote and a token for which the first worker keeps a connection open.
 const MAX_REMOTE_COUNT: usize = 48;
 /// The same for the other workers, which run a command only while the first one is busy.
@@ -24,6 +28,10 @@ pub struct Workers {
     store_directory: PathBuf,
     idle_timeout: Duration,
     workers: Vec<Worker>,
+    /// The number of workers that always run, and when they were started.
+    base_count: usize,
+    start_time: Instant,
+    last_shortage_time: Instant,
     /// With the time of the last use, most recent first.
     remotes: Vec<(RemoteAccess, Instant)>,
     last_ping_time: Instant,
@@ -41,6 +49,9 @@ impl Workers {
             store_directory: store_directory.to_owned(),
             idle_timeout,
             workers: Vec::new(),
+            base_count: 0,
+            start_time: Instant::now(),
+            last_shortage_time: Instant::now(),
             remotes: Vec::new(),
             last_ping_time: Instant::now(),
         }
@@ -48,11 +59,24 @@ impl Workers {
 
     /// Keeps at least `count` workers running from now on.
     pub fn start(&mut self, count: usize) {
-        if is_enabled() && self.workers.len() < count {
-            let create_worker = || Worker { process: None, next_start_time: Instant::now() };
-            self.workers.resize_with(count, create_worker);
-            self.maintain();
+        if is_enabled() && self.base_count < count {
+            (self.base_count, self.start_time) = (count, Instant::now());
+            self.grow(count);
         }
+    }
+
+    /// Adds a worker for a while, after a command has found all of them busy.
+    pub fn add_worker(&mut self) {
+        if self.base_count > 0 && self.start_time.elapsed() >= STARTUP_DURATION {
+            self.last_shortage_time = Instant::now();
+            self.grow(MAX_WORKER_COUNT.min(self.workers.len() + 1));
+        }
+    }
+
+    fn grow(&mut self, count: usize) {
+        let create_worker = || Worker { process: None, next_start_time: Instant::now() };
+        self.workers.resize_with(count.max(self.workers.len()), create_worker);
+        self.maintain();
     }
 
     /// Makes the workers connect to `remote` if it, its token or its leader is new.
@@ -73,6 +97,12 @@ impl Workers {
 
     /// Replaces the workers that have exited, and renews the connections when that is due.
     pub fn maintain(&mut self) {
+        if self.last_shortage_time.elapsed() >= SURPLUS_TIMEOUT {
+            for (mut child, _) in self.workers.drain(self.base_count..).filter_map(|it| it.process)
+            {
+                std::thread::Builder::new().spawn(move || child.wait()).ok();
+            }
+        }
         let is_ping_due = self.last_ping_time.elapsed() >= PING_INTERVAL;
         if is_ping_due {
             self.last_ping_time = Instant::now();

@@ -4,43 +4,63 @@
 mod client_cache;
 mod worker;
 
-use anabranch_base::{ErrorCode, get_variable};
+use std::sync::LazyLock;
+
+use anabranch_base::ErrorCode;
 use anabranch_client::Repository;
-use anabranch_forwarding::{Event, LOST_WORKER_VARIABLE};
+use anabranch_forwarding::{Loss, Outcome, forward_command};
 
 pub use self::client_cache::load_credentials;
 pub use self::worker::run_worker;
 use crate::context::Context;
+use crate::daemon::DaemonSettings;
 use crate::error::CommandError;
 
 pub const OWN_EXECUTABLE: &str = "/proc/self/exe";
 
+/// What the workers have done with this process's command.
+static OUTCOME: LazyLock<Outcome> = LazyLock::new(|| match DaemonSettings::load() {
+    Ok(_) => forward_command(OWN_EXECUTABLE.as_ref(), |it| Repository::inspect_clone(it).ok()),
+    Err(_) => Outcome::NotStarted,
+});
+
+/// The loader calls this after the standard library has recorded the arguments, at priority 99, and before
+/// mimalloc's constructor, at 101. A forwarded command needs neither that nor the Rust runtime.
+#[cfg(all(target_os = "linux", target_env = "gnu", not(test)))]
+#[used]
+#[unsafe(link_section = ".init_array.00100")]
+static CONSTRUCTOR: extern "C" fn() = {
+    extern "C" fn exit_if_forwarded() {
+        if std::env::args_os().len() > 0
+            && let Outcome::Exited(status) = *OUTCOME
+        {
+            signal_hook::low_level::exit(status.into());
+        }
+    }
+    exit_if_forwarded
+};
+
 /// Whether a command whose outcome is unknown is safe to repeat.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Idempotence {
     Idempotent,
     NotIdempotent,
 }
 
-/// Returns the command's exit status, or `None` if this process must run the command.
-pub fn forward_command(idempotence: Idempotence, context: &mut Context) -> Option<u8> {
-    let last_event = match get_variable(LOST_WORKER_VARIABLE).as_deref() {
-        Some("started") => Event::Started,
-        Some(_) => Event::Executed,
-        None => anabranch_forwarding::forward_command(OWN_EXECUTABLE.as_ref(), || {
-            Repository::find_store_directory(context.get_directory()).ok()
-        }),
-    };
-    match last_event {
-        Event::Ready => None,
-        Event::Started => Some(context.finish(Err(create_lost_worker_error(idempotence)))),
-        Event::Executed => {
+/// Returns the exit status of a command that a worker has started, or `None` if this process must run it.
+pub fn finish_forwarded_command(idempotence: Idempotence, context: &mut Context) -> Option<u8> {
+    match *OUTCOME {
+        Outcome::NotStarted => None,
+        // Nothing has happened that the first run would have had to report.
+        Outcome::Lost(Loss::BeforeWrite) if idempotence == Idempotence::Idempotent => None,
+        Outcome::Lost(Loss::DuringOutput) => {
             // An error object could be the second JSON object on stdout.
             let error = create_lost_worker_error(idempotence);
             context.output.print_error(&error);
             Some(error.code.get_exit_status())
         }
-        Event::Exited { status } => Some(status),
+        Outcome::Lost(_) => Some(context.finish(Err(create_lost_worker_error(idempotence)))),
+        Outcome::Exited(status) => Some(status),
     }
 }
 

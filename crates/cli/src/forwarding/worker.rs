@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anabranch_client::DaemonTarget;
 use anabranch_forwarding::{
-    Channel, Event, KillPipe, Listener, Privileges, Process, Request, list_addresses,
+    Channel, Event, KillGuard, Listener, Privileges, Process, Request, list_addresses,
     wait_for_events,
 };
 use anabranch_protocol::ClientOptions;
@@ -123,12 +123,14 @@ impl Worker {
 
     /// Runs the client's command. After an error, the command has not started.
     fn serve_client(&self, channel: &Channel) -> io::Result<Outcome> {
-        if Process::authenticate_peer(channel)?.read_privileges()? != self.privileges {
+        // The client has connected, but is still preparing its request.
+        let privileges = Process::authenticate_peer(channel).and_then(Process::read_privileges);
+        let (Request { arguments, author, token }, [kill_pipe, stdout, stderr, directory]) =
+            channel.receive(REQUEST_TIMEOUT)?;
+        let _kill_guard = KillGuard::from(kill_pipe);
+        if privileges? != self.privileges {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        let _kill_pipe = KillPipe::create(|writer| channel.send(&Event::Ready, &[writer.as_fd()]))?;
-        let (Request { arguments, author, token }, [stdout, stderr, directory]) =
-            channel.receive(REQUEST_TIMEOUT)?;
         let command_line = CommandLine::try_parse_from(arguments).map_err(io::Error::other)?;
         command_line.command.classify_for_forwarding().ok_or(io::ErrorKind::Unsupported)?;
         install_streams(&stdout, &stderr)?;

@@ -200,7 +200,9 @@ fn read_files(path: &Path) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
 
 #[test]
 fn a_rerun_and_a_fresh_clone_of_migrated_data_write_nothing() {
-    let sandbox = Sandbox::with_cluster(1);
+    let mut sandbox = Sandbox::with_cluster(1);
+    // The daemon would move the store's mirror to the new version at any time.
+    sandbox.set_variable("ANABRANCH_DAEMON", "off");
     let (admin, directory) = (publish_events(&sandbox), get_migration_directory(&sandbox));
     sandbox.run_json(&["clone", sandbox.get_database_url(), "migrated", "--store", "store"]);
     admin.run_json(&["migrate", "--from", &directory]);

@@ -67,7 +67,7 @@ fn concurrent_commands_start_one_daemon_that_exits_with_its_store() {
     let script = "for i in 1 2 3 4 5 6 7 8; do anabranch -C agent status & done; wait";
     sandbox.run_shell(script).expect_success();
     let daemon = find_daemon(&agent).unwrap();
-    wait_until("the workers run", || list_processes(&sandbox, "worker").len() == 4);
+    wait_until("the workers run", || list_processes(&sandbox, "worker").len() >= 4);
     assert_eq!(list_processes(&sandbox, "run"), [daemon]);
     assert!(!read_process_file(daemon, "environ").contains("ANABRANCH_TOKEN"));
     repeat_until_forwarded(&mut agent.create_command(&["sync"])).expect_success();
@@ -91,7 +91,7 @@ fn the_daemon_exits_when_idle_stopped_or_outdated() {
     wait_until_all_exit(&sandbox);
 
     sandbox.run_shell(&format!("cp {BINARY} copy && ./copy -C agent log")).expect_success();
-    wait_until("the workers run", || list_processes(&sandbox, "worker").len() == 4);
+    wait_until("the workers run", || list_processes(&sandbox, "worker").len() >= 4);
     sandbox.run_shell(&format!("cp {BINARY} new && mv new copy")).expect_success();
     wait_until_all_exit(&sandbox);
 }
@@ -174,12 +174,12 @@ fn the_daemon_follows_each_branch_and_remote_and_outlasts_a_clone_and_a_token() 
 }
 
 #[test]
-fn a_lazy_clone_has_one_worker_and_follows_nothing() {
+fn a_lazy_clone_has_few_workers_and_follows_nothing() {
     let sandbox = Sandbox::with_cluster(1);
     let agent = create_lazy_clone(&sandbox);
     repeat_until_forwarded(&mut agent.create_command(&["sync"])).expect_success();
     assert_eq!(get_status(&agent)["branches"], json!([]));
-    assert_eq!(list_processes(&sandbox, "worker").len(), 1);
+    assert!(list_processes(&sandbox, "worker").len() < 4);
     fs::remove_dir_all(sandbox.get_directory().join("agent")).unwrap();
     wait_until_all_exit(&sandbox);
 }

@@ -60,15 +60,29 @@ impl Fixture {
         let script = format!("{INCREMENT}; {NUMBERS} SELECT count(*) FROM numbers");
         let mut command =
             self.sandbox.create_command(program, &["-C", "agent", "sql", &script, "--json"]);
-        let (mut client, mut worker) = (Process::spawn_piped(&mut command), None);
-        wait_until("a worker holds the clone's lock", || {
-            if holds_clone_lock(Pid::from_child(client.get_child())) {
-                client = Process::spawn_piped(&mut command);
+        self.start_in_worker(&mut command, holds_clone_lock)
+    }
+
+    /// Returns a client and its worker, as soon as that satisfies `is_running`.
+    fn start_in_worker(
+        &self,
+        command: &mut Command,
+        is_running: impl Fn(Pid) -> bool,
+    ) -> (Process, Pid) {
+        let (mut client, mut worker) = (Process::spawn_piped(command), None);
+        wait_until("a worker runs the command", || {
+            if has_store_file(Pid::from_child(client.get_child())) {
+                client = Process::spawn_piped(command);
             }
-            worker = self.list_workers().into_iter().find(|id| holds_clone_lock(*id));
+            worker = self.list_workers().into_iter().find(|id| is_running(*id));
             worker.is_some()
         });
         (client, worker.unwrap())
+    }
+
+    fn find_node(&self) -> Pid {
+        let status = self.sandbox.run_json(&["cluster", "status", "--data", CLUSTER_DIRECTORY]);
+        Pid::from_raw(status["nodes"][0]["pid"].as_i64().unwrap() as i32).unwrap()
     }
 
     /// Checks that the clone is not locked, and that no other increment has taken effect.
@@ -92,6 +106,11 @@ fn list_open_files(id: Pid) -> Vec<(String, String)> {
         Some((entry.file_name().into_string().ok()?, path.display().to_string()))
     };
     entries.flatten().filter_map(describe_file).collect()
+}
+
+/// Returns whether the process is running a command on the clone.
+fn has_store_file(id: Pid) -> bool {
+    list_open_files(id).iter().any(|(_, path)| path.contains("agent/.anabranch/store/"))
 }
 
 fn holds_clone_lock(id: Pid) -> bool {
@@ -139,6 +158,7 @@ fn forwarded_commands_have_the_same_output_and_exit_status() {
         "exec anabranch -C agent push",
         "exec anabranch -C agent pull unknown",
         "exec anabranch -C agent sync",
+        "exec anabranch -Cagent migrate",
     ] {
         for program in PROGRAMS {
             let script = script.replace("anabranch", program);
@@ -215,7 +235,48 @@ fn a_write_whose_worker_is_killed_or_paused_is_in_doubt_and_releases_the_clone()
         client.wait_for_output().expect_error("in_doubt");
         fixture.check_next_increment(expected_value);
     }
-    wait_until("the workers are replaced", || fixture.list_workers().len() == 4);
+    wait_until("the workers are replaced", || fixture.list_workers().len() >= 4);
+}
+
+#[test]
+fn a_sync_whose_worker_is_lost_during_its_request_is_repeated() {
+    let fixture = Fixture::start();
+    let (agent, node) = (fixture.get_agent(), fixture.find_node());
+    let cases = itertools::iproduct!(PROGRAMS, [Signal::KILL, Signal::STOP]);
+    for ((program, signal), expected_value) in cases.zip(1..) {
+        let outsider = fixture.sandbox.get_clone("outsider");
+        outsider.run_json(&["sql", INCREMENT, "--commit", "Increment", "--sync"]);
+        kill_process(node, Signal::STOP).unwrap();
+        let mut command =
+            fixture.sandbox.create_command(program, &["-C", "agent", "sync", "--json"]);
+        let (client, worker) = fixture.start_in_worker(&mut command, has_store_file);
+        kill_process(worker, signal).unwrap();
+        wait_for_exit(worker);
+        kill_process(node, Signal::CONT).unwrap();
+        assert_eq!(
+            client.wait_for_output().expect_success().parse_json()["pulled_commit_count"],
+            1
+        );
+        assert_eq!(agent.query_cell("SELECT n FROM t"), expected_value);
+    }
+}
+
+#[test]
+fn a_command_that_finds_all_workers_busy_adds_one() {
+    let fixture = Fixture::start();
+    let endless_query = format!("{NUMBERS} SELECT count(*) FROM numbers");
+    let count_busy_workers =
+        || fixture.list_workers().into_iter().filter(|id| has_store_file(*id)).count();
+    let mut clients = Vec::new();
+    while count_busy_workers() < 4 {
+        let mut command = fixture.get_agent().create_command(&["sql", &endless_query]);
+        let busy_count = count_busy_workers();
+        clients.push(fixture.start_in_worker(&mut command, |id| {
+            has_store_file(id) && count_busy_workers() > busy_count
+        }));
+    }
+    let mut status = fixture.get_agent().create_command(&["status"]);
+    repeat_until_forwarded(status.env("ANABRANCH_DAEMON", "on")).expect_success();
 }
 
 #[test]

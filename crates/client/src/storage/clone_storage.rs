@@ -135,12 +135,14 @@ impl CloneStorage {
         Ok(())
     }
 
-    /// Implements [`crate::Repository::find_store_directory`].
-    pub fn find_store_directory(directory: &Path) -> Result<PathBuf> {
+    /// Implements [`crate::Repository::inspect_clone`].
+    pub fn inspect_clone(directory: &Path) -> Result<(PathBuf, u64)> {
         let directory = find_clone_directory(&OsFileSystem, directory)?;
         let state_file = StateFile::open(Arc::new(OsFileSystem), &get_state_path(&directory))?;
-        let shared = CloneState::from_record(&state_file.read()?.payload)?.store_directory;
-        Ok(shared.unwrap_or_else(|| directory.join(METADATA_DIRECTORY).join(STORE_DIRECTORY)))
+        let stored = state_file.read()?;
+        let shared = CloneState::from_record(&stored.payload)?.store_directory;
+        let get_own_store = || directory.join(METADATA_DIRECTORY).join(STORE_DIRECTORY);
+        Ok((shared.unwrap_or_else(get_own_store), stored.generation))
     }
 
     /// Creates the directories and stores of a new clone. A repeat continues an unfinished one.

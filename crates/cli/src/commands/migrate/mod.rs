@@ -79,6 +79,16 @@ enum PriorityName {
     Normal,
 }
 
+impl Arguments {
+    /// Returns whether the command applies the remote's migrations, which the store has usually built.
+    pub fn is_ordinary(&self) -> bool {
+        let ResourceLimits { memory_limit, threads, priority } = &self.limits;
+        let has_limits = memory_limit.is_some() || threads.is_some() || priority.is_some();
+        let has_source = self.from.is_some() || self.from_branch.is_some();
+        !(has_limits || has_source || self.prepare || self.action.is_some())
+    }
+}
+
 impl ResourceLimits {
     pub fn open_repository(&self, context: &Context) -> Result<Repository> {
         context.open_repository_with(Options {

@@ -23,6 +23,10 @@ One rule in `merge/omitted_selections.rs` replaces both. It reads the grafts tha
 | Add an index record for each table that a graft has written | Not built. The index of release 0.2.0 would lack it |
 | Report a write to the row's own source, or to any row that can displace it | Chosen. A copy whose key contains that of its source is exempt |
 
+A test of that fix found a third case. A remote branch had both the commit and the later write, and `main` merged it after the retirement. The check exempted the write because that branch
+had acknowledged it, although together with the omitted writes. The exemption no longer applies if the graft comes from a branch that started before the retirement.
+Removing it altogether was rejected on paper: every branch that starts later would conflict over grafts whose writes it never had.
+
 ## Cost
 
 Only a branch with grafts runs the check. It looks up the entry that each incoming commit has pulled, and reads the later entries only if they have a graft and that commit has unpulled ancestors.
@@ -33,4 +37,5 @@ After an undeliverable bulk write to the source table, each of its author's writ
 
 ## Tests
 
-`migration/update_passes_to_equal_copy_that_undeliverable_commit_replaced` and `migration/update_passes_to_copy_after_push_of_graft`.
+`migration/update_passes_to_equal_copy_that_undeliverable_commit_replaced`, `migration/update_passes_to_copy_after_push_of_graft` and
+`migration/update_of_remote_branch_passes_to_other_copy`.

@@ -16,7 +16,7 @@ use super::write_check::{TableWrite, WriteCheck};
 use crate::base_view::BaseView;
 use crate::history::get_table;
 use crate::stamp::Stamp;
-use crate::{Conflict, ConflictKind, Origin, Parent, Result};
+use crate::{Commit, Conflict, ConflictKind, Origin, Parent, Result};
 
 impl WriteCheck<'_> {
     /// Returns the conflicts of the incoming writes with writes that the merge cannot follow.
@@ -151,25 +151,49 @@ impl WriteCheck<'_> {
         version: SchemaVersion,
     ) -> Result<bool> {
         Ok(write.1.stamp.descends_from(graft)
-            && !self.is_acknowledged(graft, write)?
+            && (!self.is_acknowledged(graft, write)?
+                || self.has_source_omitted_writes(graft, version)?)
             && !self.has_pulled_barrier(write.1, version)?)
+    }
+
+    /// Returns whether `graft` replaces a commit of a merged remote branch on which `version` was still
+    /// deliverable. That branch has accepted the later writes together with the omitted ones.
+    fn has_source_omitted_writes(&self, graft: &Stamp, version: SchemaVersion) -> Result<bool> {
+        let (reader, first_position) = (self.rows.reader, self.entry.first_position);
+        let mut commits = self.entry.list_stamped_commits();
+        let header = commits.find(|it| it.1.is_header() && it.0.descends_from(graft));
+        let header = header.filter(|_| graft.position >= first_position);
+        let Some(source) = header.map(|it| it.0.sequence.first).or(graft.sequence.source) else {
+            return Ok(false);
+        };
+        let first_header = match source.checked_sub(first_position) {
+            Some(index) => self.entry.commits[index as usize].commit.clone(),
+            None => reader.branch.get_commit_at(reader.nodes, source)?,
+        };
+        Ok(self.is_after_barrier(&first_header, version)? == Some(false))
     }
 
     /// Returns whether the author of the incoming `write` had pulled the entry that made the commits of
     /// `version` undeliverable, and so no longer had their writes.
     fn has_pulled_barrier(&self, write: &DecodedWrite, version: SchemaVersion) -> Result<bool> {
-        let (branch, nodes) = (self.rows.reader.branch, self.rows.reader.nodes);
         // A write that is in the log has passed this check.
         let Some(index) = write.stamp.position.checked_sub(self.entry.first_position) else {
             return Ok(true);
         };
         let commit = &self.entry.commits[index as usize].commit;
+        Ok(self.is_after_barrier(commit, version)? == Some(true))
+    }
+
+    /// Returns whether the parent entry of `commit` is or follows the entry that made the commits of `version`
+    /// undeliverable. Returns `None` unless the log has both.
+    fn is_after_barrier(&self, commit: &Commit, version: SchemaVersion) -> Result<Option<bool>> {
+        let (branch, nodes) = (self.rows.reader.branch, self.rows.reader.nodes);
         let pulled = commit.parents.iter().find_map(|parent| match parent {
             Parent::Entry(entry) => Some(*entry),
             Parent::Commit(_) => None,
         });
         let Some(pulled) = pulled.filter(|it| it.index <= branch.tip.index) else {
-            return Ok(false);
+            return Ok(None);
         };
         let (mut was_retired, mut reference) = (version < branch.first_live_version, branch.tip);
         for entry in branch.read_entries(nodes, pulled.index + 1..=u64::MAX, Direction::Backward)? {
@@ -180,8 +204,9 @@ impl WriteCheck<'_> {
         let irreproducible = branch.list_irreproducible_versions().find(|&it| it > version);
         let upgrade = irreproducible.and_then(|it| branch.get_version_info(it));
         // The index of another log tells nothing.
-        Ok(reference == pulled
-            && (was_retired || upgrade.is_some_and(|it| it.entry_index <= pulled.index)))
+        let has_barrier = version < branch.first_live_version || upgrade.is_some();
+        Ok((reference == pulled && has_barrier)
+            .then(|| was_retired || upgrade.is_some_and(|it| it.entry_index <= pulled.index)))
     }
 
     fn check_row(

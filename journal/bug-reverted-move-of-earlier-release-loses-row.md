@@ -31,3 +31,5 @@ In seed 26, `--as-of` refuses a revision that release 0.2.0 showed, because its 
 
 `merge/reverted_move_of_earlier_release_loses_row` runs the seed 23. It ignores ordinals, because the two programs move the last row to different keys.
 The seed 17 is among the defaults of `merge/released_histories_merge_alike`.
+
+Of the fresh seeds 37 to 56, run without ordinals, only 48 differs. There, `push --recover` pulls in this release and not in 0.2.0, so the script compares a merged state with an unmerged one.

@@ -13,7 +13,7 @@ inferred the causes from them.
 | 2126 | One side has reverted an identical row, and the other has reverted that revert. `ours` also discards and lists a third identical insert of the key, instead of moving it |
 | 192 | A delete conflicts with a delete and a reinsert, but merges with them if a migration precedes the reinsert |
 | 966 | A choice against a `MAX` cell discards a later write to it only if that has the same schema version |
-| 1344 | A conflict that a later delete has made obsolete is reported only if a migration precedes that delete |
+| 1344, 20040 | A conflict that a later delete has made obsolete is reported only if a migration precedes that delete |
 | `SEED_9102` | A discarded update of the winning side returns only if a migration separates it from the other updates of its row |
 
 Three failures are errors of the models, and the rows are right in each.

@@ -247,23 +247,13 @@ impl Branch {
         nodes: &NodeStore,
         last_index: u64,
     ) -> Result<impl Iterator<Item = Result<Entry>> + use<'a>> {
-        Ok(self.read_history_after(nodes, 0, last_index))
-    }
-
-    /// Like [`Self::read_history`], but takes the entry with `absent_index` as absent.
-    pub(crate) fn read_history_after<'a>(
-        &'a self,
-        nodes: &NodeStore,
-        absent_index: u64,
-        last_index: u64,
-    ) -> impl Iterator<Item = Result<Entry>> + use<'a> {
-        let indexes = absent_index + 1..=last_index;
+        let indexes = 1..=last_index;
         let mut records = read_records(nodes, &self.log, indexes, Direction::Backward, usize::MAX);
-        (0..=last_index.min(self.tip.index)).rev().map(move |index| {
+        Ok((0..=last_index.min(self.tip.index)).rev().map(move |index| {
             let record = records.next().ok_or(HistoryError::EntryNotHeld(index))??;
             let entry = Entry::from_record(&record)?;
             self.require_trees(&entry).map(|()| entry)
-        })
+        }))
     }
 
     /// Like [`Self::read_entries`], in batches of bounded size.

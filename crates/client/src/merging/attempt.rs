@@ -117,6 +117,7 @@ impl Merging<'_> {
                 update: self.update,
                 connections: self.connections,
                 drafts: &self.drafts,
+                timelines: &self.timelines,
                 signature: &self.signature,
                 lists_all_conflicts: self.lists_all_conflicts,
                 checks_late_commits: !matches!(

@@ -33,7 +33,7 @@ pub(crate) use self::repeated::keep_repeated_commits;
 pub use self::report::{ConflictReport, NamedRow};
 pub(crate) use self::report::{name_key, name_row};
 pub use self::resolve::ResolveReport;
-use self::stages::STAGE_COUNT;
+use self::stages::{STAGE_COUNT, StageTimelines};
 use self::stop::{Stop, StoppedMerge};
 pub(crate) use self::undeliverable::{
     keep_undeliverable_commits, list_keeping_branches, list_kept_parts,
@@ -104,6 +104,7 @@ pub(crate) struct Merging<'a> {
     drafts: [Draft; STAGE_COUNT],
     /// `drafts` before this command.
     resumed_drafts: [Draft; STAGE_COUNT],
+    timelines: StageTimelines,
     /// Whether choices of the stopped merge no longer applied when this command resumed it.
     has_discarded_choices: bool,
     /// Whether the last refused choice would succeed without renumbered inserts.
@@ -132,6 +133,7 @@ impl<'a> Merging<'a> {
             source,
             drafts: Default::default(),
             resumed_drafts: Default::default(),
+            timelines: StageTimelines::default(),
             has_discarded_choices: false,
             is_blocked_by_renumbering: false,
             renumbers_inserts: true,

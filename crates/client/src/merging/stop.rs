@@ -1,5 +1,7 @@
 //! A merge that has stopped at conflicts, in memory and as the clone stores it.
 
+use std::rc::Rc;
+
 use anabranch_base::{DecodeError, Record};
 use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{
@@ -27,7 +29,7 @@ pub(super) struct Stop {
     pub is_refusal: bool,
     pub start: Branch,
     pub start_parents: Vec<Parent>,
-    pub timeline: LogTimeline,
+    pub timeline: Rc<LogTimeline>,
     /// The incoming commits, followed by the parts of the resolution and by the resolving commit.
     pub commits: Vec<Commit>,
     pub incoming_count: usize,
@@ -68,7 +70,7 @@ impl Stop {
         ConflictedMerge {
             history,
             branch: &self.start,
-            timeline: &self.timeline,
+            timeline: &*self.timeline,
             request: self.create_request(&self.commits),
             resolving_commit: self.resolving_commit,
             parts: &self.part_ids,

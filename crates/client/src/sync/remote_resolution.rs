@@ -51,6 +51,7 @@ pub(super) fn report_missed_resolutions(
     if !exchange.update.state.branch.progress.has_commits_in_doubt() {
         return Ok(());
     }
-    let (history, timeline) = (exchange.update.get_history(), LogTimeline::for_commits(pending));
+    let history = exchange.update.get_history();
+    let timeline = LogTimeline::for_commits(history, mirror, &[]);
     report_resolutions(exchange, &history.list_plain_resolutions(mirror, &timeline, pending)?)
 }

@@ -223,7 +223,7 @@ impl History {
         let stamped: Vec<_> = entry.list_stamped_commits().collect();
         let records: Result<Vec<_>> =
             map_batch(&stamped, stamped.len(), PARALLEL_ROW_COUNT, index_commit);
-        let records = RecordBlock::concatenate(&records?);
+        let records = RecordBlock::concatenate(records?);
         reader.incoming = Layer::new(records, entry.get_end_position());
         let merged = stamped.iter().filter(|(_, it)| it.is_header() || it.has_legacy_writes());
         let merged = find_heads(merged, |(stamp, _)| stamp);

@@ -51,21 +51,6 @@ impl RecordBlock {
         self.add_slot(subject, position, offset);
     }
 
-    /// Adds the records of `other` whose subjects `is_selected` accepts.
-    pub fn add_selected(&mut self, other: &Self, is_selected: impl Fn(&[u8]) -> bool) {
-        for slot in &other.slots {
-            let record = &other.bytes[slot.offset..][..slot.record_length as usize];
-            if is_selected(&record[..slot.subject_length as usize]) {
-                let (key, value) = record.split_at(slot.subject_length as usize + POSITION_LENGTH);
-                self.add_encoded(key, value);
-            }
-        }
-    }
-
-    pub fn get_record_count(&self) -> usize {
-        self.slots.len()
-    }
-
     /// Indexes the record from `offset` to the end of the block.
     fn add_slot(&mut self, subject: &[u8], position: u64, offset: usize) {
         self.slots.push(Slot {
@@ -78,7 +63,7 @@ impl RecordBlock {
         });
     }
 
-    pub fn concatenate(blocks: &[Self]) -> Self {
+    pub fn concatenate(blocks: Vec<Self>) -> Self {
         let mut bytes = Vec::with_capacity(blocks.iter().map(|block| block.bytes.len()).sum());
         let mut slots = Vec::with_capacity(blocks.iter().map(|block| block.slots.len()).sum());
         for block in blocks {

@@ -1,18 +1,27 @@
 //! A timeline that indexes the end of a branch's log in memory, as far back as lookups reach.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::sync::Arc;
 
-use anabranch_tree::NodeStore;
+use anabranch_base::Record;
+use anabranch_table::{Key, RowId, TableSchema, Value};
+use anabranch_tree::{Direction, NodeStore, map_batch};
+use bytes::Bytes;
 use parking_lot::RwLock;
 
 use super::copies::Excerpt;
-use super::records::{find_written_row, list_written_rows};
-use super::{Layer, Lookup, RecordBlock, RecordVisitor, Timeline, list_entry_records, scan_layers};
-use crate::log_records::find_last_excerpt;
-use crate::{Branch, Commit, Entry, Result};
+use super::records::{find_written_row, select_entry_records};
+use super::{Layer, Lookup, RecordBlock, RecordVisitor, Timeline, scan_layers};
+use crate::log_records::{find_last_excerpt, read_records};
+use crate::memory::list_batches;
+use crate::{
+    Branch, Commit, Entry, History, HistoryError, ObservedParent, PARALLEL_ENTRY_COUNT, Result, RowWrite,
+};
 
-/// Beyond this many records, a timeline for known commits omits the writes of other rows.
-const MAX_UNFILTERED_RECORD_COUNT: usize = 8192;
+/// Beyond entries of this many bytes, a timeline for known commits omits the writes of other rows.
+const MAX_UNFILTERED_LENGTH: usize = 128 << 10;
+/// The entries that one task decodes and indexes.
+const TASK_ENTRY_COUNT: usize = 64;
 
 /// The timeline of a clone. One value serves one state of one branch.
 #[derive(Default)]
@@ -23,8 +32,17 @@ pub struct LogTimeline {
 impl LogTimeline {
     /// Returns a timeline for merging `commits`, whose memory does not grow with the log's writes to
     /// other rows. The first lookup that needs an omitted write makes it index everything.
-    pub fn for_commits(commits: &[Commit]) -> Self {
-        let selected_rows = Some(commits.iter().flat_map(list_written_rows).collect());
+    /// `schemas` is a branch that has the versions of those commits.
+    pub fn for_commits(history: &History, schemas: &Branch, commits: &[Commit]) -> Self {
+        let mut rows = HashSet::new();
+        for changeset in commits.iter().flat_map(|commit| commit.list_affected_changesets()) {
+            let schema = history.get_schema(schemas, changeset.version).ok();
+            for (row, write) in changeset.list_row_writes() {
+                let table = schema.as_ref().and_then(|schema| schema.get_table(row.table));
+                rows.extend(list_related_rows(table.map(Arc::as_ref), write).into_iter().chain([row]));
+            }
+        }
+        let selected_rows = Some(rows);
         Self { indexed: IndexedSuffix { selected_rows, ..IndexedSuffix::default() }.into() }
     }
 
@@ -34,11 +52,31 @@ impl LogTimeline {
     }
 }
 
+/// Returns the other rows whose writes the guard usually reads for `write` to `table`: the parents that it
+/// refers to, and the sources of those rows and of its own at older versions.
+fn list_related_rows(table: Option<&TableSchema>, write: &RowWrite) -> Vec<RowId> {
+    let parents = write.metadata.iter().flat_map(|metadata| &metadata.parents);
+    let origins = write.observed_base.iter().flat_map(|base| &base.origins);
+    let origins = origins.chain(parents.clone().flat_map(|parent| &parent.origins));
+    let find_parent_row = |parent: &ObservedParent| {
+        let (table, index) = (table?, parent.foreign_key_index as usize);
+        let foreign_key = table.foreign_keys.get(index)?;
+        let key = parent.key.clone().or_else(|| {
+            let unwritten = Some(vec![Value::Null; table.columns.len()]);
+            let cells = write.delta.apply(table, &write.key, unwritten).ok()??;
+            Some(Key::from_values(table.get_column_indexes(&foreign_key.columns).map(|it| &cells[it])))
+        })?;
+        Some(RowId { table: foreign_key.parent_table, key })
+    };
+    origins.map(|origin| origin.source.clone()).chain(parents.filter_map(find_parent_row)).collect()
+}
+
 #[derive(Default)]
 struct IndexedSuffix {
     /// If set, the writes of other rows may be omitted.
-    selected_rows: Option<HashSet<Vec<u8>>>,
-    is_filtered: bool,
+    selected_rows: Option<HashSet<RowId>>,
+    /// The encoded length of the entries that were read.
+    read_length: usize,
     /// Newest first.
     layers: Vec<Layer>,
     entry_count: u64,
@@ -53,37 +91,59 @@ impl IndexedSuffix {
         branch.end_position - self.position_count
     }
 
-    fn is_selected(&self, subject: &[u8]) -> bool {
-        let rows = self.selected_rows.as_ref().filter(|_| self.is_filtered);
-        rows.zip(find_written_row(subject)).is_none_or(|(rows, row)| rows.contains(row))
+    /// Returns the only rows whose writes are indexed, if the others are omitted.
+    fn get_selected_rows(&self) -> Option<&HashSet<RowId>> {
+        self.selected_rows.as_ref().filter(|_| self.read_length > MAX_UNFILTERED_LENGTH)
     }
 
-    fn add_entry_records(&mut self, entry: &Entry, records: &mut RecordBlock) {
-        self.is_filtered |= self.selected_rows.is_some()
-            && records.get_record_count() > MAX_UNFILTERED_RECORD_COUNT;
-        if !self.is_filtered {
-            return list_entry_records(entry, records);
-        }
-        let mut entry_records = RecordBlock::with_commit_capacity();
-        list_entry_records(entry, &mut entry_records);
-        records.add_selected(&entry_records, |subject| self.is_selected(subject));
+    fn is_selected(&self, subject: &[u8]) -> bool {
+        let Some(rows) = self.get_selected_rows() else { return true };
+        find_written_row(subject).is_none_or(|row| rows.contains(&row))
+    }
+
+    /// Returns the records of the `encoded` entries.
+    fn list_records(&mut self, branch: &Branch, encoded: &[Bytes]) -> Result<Vec<RecordBlock>> {
+        self.read_length += encoded.iter().map(Bytes::len).sum::<usize>();
+        let selected_rows = self.get_selected_rows();
+        let list_group_records = |group: &&[Bytes]| {
+            let mut records = RecordBlock::default();
+            for encoded in *group {
+                let entry = Entry::from_record(encoded)?;
+                branch.require_trees(&entry)?;
+                select_entry_records(&entry, selected_rows, &mut records);
+            }
+            Ok(records)
+        };
+        let groups = Vec::from_iter(encoded.chunks(TASK_ENTRY_COUNT));
+        // A thread of the pool could steal a task that waits for the lock of this value.
+        let blocks: Vec<_> = match rayon::current_thread_index() {
+            Some(_) => groups.iter().map(list_group_records).collect(),
+            None => map_batch(&groups, encoded.len(), PARALLEL_ENTRY_COUNT, list_group_records),
+        };
+        blocks.into_iter().collect()
     }
 
     fn extend(&mut self, nodes: &NodeStore, branch: &Branch, position: u64) -> Result<()> {
         let end_position = self.get_first_position(branch);
         let (mut first_position, mut index) = (end_position, branch.tip.index - self.entry_count);
-        let (mut records, mut incomplete) = (RecordBlock::default(), Vec::new());
+        let (mut blocks, mut incomplete) = (Vec::new(), Vec::new());
         while first_position > position {
             let (excerpt_index, excerpt) = find_last_excerpt(nodes, &branch.log, index)?.unzip();
-            let mut entries = branch.read_history_after(nodes, excerpt_index.unwrap_or(0), index);
-            while first_position > position
-                && Some(index) > excerpt_index
-                && let Some(entry) = entries.next().transpose()?
-            {
-                self.add_entry_records(&entry, &mut records);
-                (first_position, index) = (entry.first_position, entry.previous.index);
+            let indexes = excerpt_index.unwrap_or(0) + 1..=index;
+            let mut log = read_records(nodes, &branch.log, indexes, Direction::Backward, usize::MAX);
+            let entries = std::iter::from_fn(|| {
+                (first_position > position && Some(index) > excerpt_index).then(|| -> Result<_> {
+                    let encoded = log.next().ok_or(HistoryError::EntryNotHeld(index))??;
+                    let (previous, start) = Entry::decode_start(&encoded)?;
+                    (first_position, index) = (start, previous.index);
+                    Ok(encoded)
+                })
+            });
+            for batch in list_batches(entries, Bytes::len) {
+                blocks.extend(self.list_records(branch, &batch?)?);
             }
             if let Some(excerpt) = excerpt.filter(|_| first_position > position) {
+                let records = blocks.push_mut(RecordBlock::default());
                 excerpt.records.iter().for_each(|(key, value)| records.add_encoded(key, value));
                 incomplete.push((excerpt.source, (index, excerpt.positions.end)));
                 (first_position, index) = (excerpt.positions.start, index - 1);
@@ -93,7 +153,7 @@ impl IndexedSuffix {
             self.incomplete_entries.entry(source).or_default().push_back(entry);
         }
         if first_position < end_position {
-            self.layers.push(Layer::new(records, end_position));
+            self.layers.push(Layer::new(RecordBlock::concatenate(blocks), end_position));
         }
         self.entry_count = branch.tip.index - index;
         self.position_count = branch.end_position - first_position;

@@ -27,7 +27,7 @@
 //!
 //! No subject is a prefix of another, because primary keys of one table are prefix-free.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anabranch_base::{compute_hash, encode};
 use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableId};
@@ -38,7 +38,7 @@ use super::layer::RecordBlock;
 use crate::effect::Observer;
 use crate::stamp::Stamp;
 use crate::{
-    Amendment, AmendmentKind, BulkWrite, Commit, CommitId, CommitKind, Entry, RowDelta,
+    Amendment, AmendmentKind, BulkWrite, Commit, CommitId, CommitKind, Entry, RowDelta, RowWrite,
     TableWrites, WriteKind,
 };
 
@@ -80,18 +80,11 @@ pub(super) fn encode_table_delete_subject(table: TableId) -> Vec<u8> {
     [&b"I"[..], &table.0.to_be_bytes()].concat()
 }
 
-/// Returns the version, the table and the key in the subject of a write or of a delete.
-pub(super) fn find_written_row(subject: &[u8]) -> Option<&[u8]> {
-    subject.split_first().filter(|(tag, _)| b"WXE".contains(tag)).map(|(_, row)| row)
-}
-
-/// Returns the rows that `commit` lists as written or amended, as [`find_written_row`] does.
-pub(super) fn list_written_rows(commit: &Commit) -> impl Iterator<Item = Vec<u8>> {
-    commit.list_affected_changesets().flat_map(|changeset| {
-        changeset.list_row_writes().map(|(row, _)| {
-            encode_write_subject(changeset.version, row.table, &row.key, false).split_off(1)
-        })
-    })
+/// Returns the row in the subject of a write or of a delete.
+pub(super) fn find_written_row(subject: &[u8]) -> Option<RowId> {
+    let (_, rest) = subject.split_first().filter(|(tag, _)| b"WXE".contains(tag))?;
+    let (table, key) = rest.get(size_of::<SchemaVersion>()..)?.split_first_chunk()?;
+    Some(RowId { table: TableId(u32::from_be_bytes(*table)), key: Key(key.to_vec().into()) })
 }
 
 pub(super) fn encode_bulk_subject(version: SchemaVersion, table: TableId) -> Vec<u8> {
@@ -167,6 +160,11 @@ pub(super) fn encode_unlisted_subject(version: SchemaVersion) -> Vec<u8> {
 
 /// Appends the records of one commit.
 pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut RecordBlock) {
+    select_commit_records(stamp, commit, None, records);
+}
+
+/// With `selected_rows`, this omits the records for which [`find_written_row`] returns another row.
+fn select_commit_records(stamp: &Stamp, commit: &Commit, selected_rows: Option<&HashSet<RowId>>, records: &mut RecordBlock) {
     let position = stamp.position;
     records.add_record(&encode_commit_subject(&stamp.id), position, stamp);
     if let CommitKind::Graft { missing } = &commit.kind {
@@ -187,7 +185,7 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
     let written = commit.changesets.iter().flat_map(|changeset| &changeset.tables);
     let amended = commit.amendments.iter().flat_map(|amendment| &amendment.writes.tables);
     let is_choice =
-        |it: &crate::RowWrite| it.kind.is_resolution() && it.kind != WriteKind::Provisional;
+        |it: &RowWrite| it.kind.is_resolution() && it.kind != WriteKind::Provisional;
     let has_key_change = |writes: &TableWrites| {
         writes.has_former_keys()
             || matches!(writes, TableWrites::Rows(rows) if rows.iter().any(is_choice))
@@ -220,17 +218,8 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
                 }
             };
             for write in writes {
-                let subject =
-                    encode_write_subject(version, table, &write.key, write.is_overwrite());
-                records.add_record(&subject, position, &(stamp, write));
-                if (matches!(write.delta, RowDelta::Delete(_)) && !write.kind.is_legacy())
-                    || matches!(write.kind, WriteKind::FormerKey | WriteKind::Reinsert)
-                {
-                    records.add_record(
-                        &encode_delete_subject(version, table, &write.key),
-                        position,
-                        &(),
-                    );
+                if selected_rows.is_none_or(|it| it.contains(&RowId { table, key: write.key.clone() })) {
+                    list_write_records(stamp, (version, table), write, records);
                 }
                 if let WriteKind::Copy(identity) = write.kind {
                     copies.insert(
@@ -255,6 +244,16 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
     }
     observers.iter().for_each(|(subject, rows)| records.add_record(subject, position, rows));
     copies.iter().for_each(|(subject, row)| records.add_record(subject, position, &(stamp, row)));
+}
+
+fn list_write_records(stamp: &Stamp, (version, table): (SchemaVersion, TableId), write: &RowWrite, records: &mut RecordBlock) {
+    let subject = encode_write_subject(version, table, &write.key, write.is_overwrite());
+    records.add_record(&subject, stamp.position, &(stamp, write));
+    if (matches!(write.delta, RowDelta::Delete(_)) && !write.kind.is_legacy())
+        || matches!(write.kind, WriteKind::FormerKey | WriteKind::Reinsert)
+    {
+        records.add_record(&encode_delete_subject(version, table, &write.key), stamp.position, &());
+    }
 }
 
 fn list_omission_records(stamp: &Stamp, graft: &Commit, records: &mut RecordBlock) {
@@ -308,8 +307,13 @@ fn list_amendment_records(stamp: &Stamp, commit: &Commit, records: &mut RecordBl
 
 /// Appends the records of one entry.
 pub(crate) fn list_entry_records(entry: &Entry, records: &mut RecordBlock) {
+    select_entry_records(entry, None, records);
+}
+
+/// Like [`select_commit_records`], for one entry.
+pub(super) fn select_entry_records(entry: &Entry, selected_rows: Option<&HashSet<RowId>>, records: &mut RecordBlock) {
     for (stamp, commit) in entry.list_stamped_commits() {
-        list_commit_records(&stamp, commit, records);
+        select_commit_records(&stamp, commit, selected_rows, records);
     }
     list_effect_records(entry, records);
 }

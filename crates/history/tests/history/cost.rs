@@ -93,7 +93,7 @@ fn merge_holds_no_record_for_most_missed_writes_to_other_rows() {
         matches!(outcome, MergeOutcome::Merged(_))
     };
     let [insert_timeline, update_timeline] =
-        [&insert, &update].map(|it| LogTimeline::for_commits(it));
+        [&insert, &update].map(|it| LogTimeline::for_commits(&new.history, &new.branch, it));
     assert!(is_merged(&insert_timeline, &insert) && !is_merged(&update_timeline, &update));
     let record_counts = [insert_timeline.count_records(), update_timeline.count_records()];
     assert!(record_counts.iter().all(|&count| count < 10_000), "{record_counts:?}");

@@ -8,11 +8,13 @@ mod remote;
 mod source_log;
 mod uncommitted;
 
+use std::cell::RefCell;
 use std::collections::HashSet;
+use std::rc::Rc;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Branch, Commit, CommitKind, Conflict, History, LogTimeline, MergeRequest, Parent, Upgrade,
+    Branch, Commit, CommitKind, Conflict, EntryReference, History, LogTimeline, MergeRequest, Parent, Upgrade,
 };
 use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::SchemaVersion;
@@ -70,11 +72,16 @@ struct StageResult {
 
 type OrStop<T> = std::result::Result<T, Box<Stop>>;
 
+/// The timeline of each stage's last attempt, with the last entry that it describes. Filling one reads
+/// every entry that the stage's commits have not seen.
+pub(super) type StageTimelines = RefCell<[Option<(EntryReference, Rc<LogTimeline>)>; STAGE_COUNT]>;
+
 /// Merges the stages with fixed resolutions, without changing the workspace.
 pub(super) struct StageMerger<'a> {
     pub update: &'a Update,
     pub connections: &'a ConnectionCache,
     pub drafts: &'a [Draft; STAGE_COUNT],
+    pub timelines: &'a StageTimelines,
     pub signature: &'a Signature,
     pub lists_all_conflicts: bool,
     pub checks_late_commits: bool,
@@ -117,9 +124,17 @@ impl StageMerger<'_> {
         Ok(result.map(|()| (new, report)))
     }
 
+    fn get_timeline(&self, stage: &Stage) -> Rc<LogTimeline> {
+        let (history, head) = (self.update.get_history(), self.update.get_head());
+        let (cached, tip) = (&mut self.timelines.borrow_mut()[stage.index], stage.start.get_tip());
+        cached.take_if(|(cached_tip, _)| *cached_tip != tip);
+        let create = || (tip, LogTimeline::for_commits(history, head, stage.commits).into());
+        Rc::clone(&cached.get_or_insert_with(create).1)
+    }
+
     fn merge_stage(&self, stage: &Stage) -> Result<OrStop<StageResult>> {
         let (history, head) = (self.update.get_history(), self.update.get_head());
-        let timeline = LogTimeline::for_commits(stage.commits);
+        let timeline = self.get_timeline(stage);
         let is_source_kept = stage.incoming.0 == Side::Theirs;
         let incoming = list_deliverable_commits(
             self.update,

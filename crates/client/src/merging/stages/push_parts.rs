@@ -98,7 +98,7 @@ fn merge_batch(
         incoming_branch: None,
         is_unattended: false,
     };
-    let timeline = LogTimeline::for_commits(batch);
+    let timeline = LogTimeline::for_commits(merge.history, merge.head, batch);
     let resolved = merge
         .history
         .resolve_conflicts(remote, &timeline, request, &options, |_| Some(Side::Theirs))?;

@@ -327,6 +327,11 @@ impl RowWrite {
         }
     }
 
+    /// Returns whether this is an ordinary update of cells, and no part of a resolution or a key change.
+    pub(crate) fn is_cell_edit(&self) -> bool {
+        self.kind == WriteKind::Edit && matches!(self.delta, RowDelta::Update(_))
+    }
+
     /// Returns whether this is an update of cells that all differed from the base for its author,
     /// so that an ancestor has written each of them at the same version.
     pub(crate) fn is_overwrite(&self) -> bool {

@@ -7,6 +7,7 @@
 //! `update` and `rebased_row` reach the same results from fewer writes where they can.
 
 use anabranch_table::{ColumnId, Key, MergeRule, Row, RowId, TableSchema, Value};
+use itertools::Itertools;
 
 use super::amended::{
     AmendedWrite, AmendmentReader, WriteStatus, list_amended_writes, remove_retracted,
@@ -80,7 +81,7 @@ impl RowEvaluation<'_> {
             return Ok(RowOutcome { row: Some(row), conflict: None });
         }
 
-        let start = self.find_start(&incoming.amended)?;
+        let start = self.find_start(&incoming)?;
         let mut history = self.read_window(incoming, start.as_ref(), &seen)?;
         let extent = if start.is_some() { ReadExtent::Unseen } else { ReadExtent::All };
         let findings = self.guard_writes(&history, extent)?;
@@ -199,14 +200,15 @@ impl RowEvaluation<'_> {
     }
 
     /// Returns `None` if all writes of the version must be evaluated over the base row.
-    fn find_start(&self, amended: &[AmendedWrite]) -> Result<Option<Start>> {
+    fn find_start(&self, incoming: &KeyHistory) -> Result<Option<Start>> {
         let (&RowMerger { reader, version, .. }, key) = (self.rows, &self.row.key);
         let position = reader.branch.end_position;
-        let changed = Vec::from_iter(amended.iter().filter(|it| it.has_changed_since(position)));
+        let changed = incoming.amended.iter().filter(|it| it.has_changed_since(position));
+        let changed = Vec::from_iter(changed);
         if self.is_rebased {
             return Ok(None);
         }
-        if changed.is_empty() {
+        if changed.iter().all(|write| self.is_replaced(write, incoming)) {
             return Ok(Some(Start { position, row: self.current.cloned() }));
         }
         if let Some(row) = self.amend_increments(&changed)? {
@@ -219,6 +221,19 @@ impl RowEvaluation<'_> {
             return Ok(None);
         }
         Ok(rewound.find_row(reader.nodes, self.table, key)?.map(|row| Start { position, row }))
+    }
+
+    /// Returns whether `write` is a retracted update of a cell that one of the `incoming` updates sets. That
+    /// one supersedes what `write` had hidden, apart from the writes that it has not seen.
+    fn is_replaced(&self, write: &AmendedWrite, incoming: &KeyHistory) -> bool {
+        let column = write.get_target_column().and_then(|id| self.table.get_column(id));
+        let Some(column) = column.filter(|it| it.merge_rule != Some(MergeRule::Sum)) else {
+            return false;
+        };
+        self.current.is_some()
+            && write.get_status() == WriteStatus::Retracted
+            && incoming.list_key_writes().next().is_none()
+            && incoming.list_cell_writes().any(|it| it.column == Some(column.id) && it.is_effective())
     }
 
     /// If all `changed` writes are increments of the current row, returns it with their new status.
@@ -277,14 +292,25 @@ impl RowEvaluation<'_> {
                 |it: &DecodedWrite| it.stamp.ancestors.contains_position(position, sequence);
             position < new_position && !(start.is_some() && new.iter().all(has_seen))
         };
-        let mut writes = self.read_writes(WriteFilter {
+        let filter = WriteFilter {
             first_position,
             // A delete has superseded every update of an absent row.
             includes_overwrites: self.current.is_some() || !amended.is_empty(),
             is_included,
             skipped,
             drops_superseded_values: true,
-        })?;
+            columns: None,
+        };
+        // Among plain edits of one row, only those of the same cell meet.
+        let is_edit = |it: &DecodedWrite| it.write.is_cell_edit();
+        let mut edits = None;
+        if start.is_some() && amended.is_empty() && new.iter().all(is_edit) {
+            let columns = new.iter().flat_map(DecodedWrite::list_target_columns).flatten();
+            let columns = Vec::from_iter(columns.unique());
+            edits = Some(self.read_writes(WriteFilter { columns: Some(&columns), ..filter })?);
+        }
+        let edits = edits.filter(|writes| writes.iter().all(is_edit));
+        let mut writes = edits.map_or_else(|| self.read_writes(filter), Ok)?;
         writes.extend(new);
         Ok(KeyHistory { writes, amended })
     }

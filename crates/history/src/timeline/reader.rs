@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anabranch_base::{decode, decode_prefix};
-use anabranch_table::{Key, RowId, SchemaVersion, TableId, TableSchema};
+use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableId, TableSchema};
 use anabranch_tree::NodeStore;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
@@ -30,7 +30,7 @@ use crate::effect::Redirect;
 use crate::memory::MemoryBudget;
 use crate::omitted_write::WriteSummary;
 use crate::stamp::{Sequence, Stamp};
-use crate::{Ancestors, Branch, BulkWrite, CommitId, History, Result, RowWrite};
+use crate::{Ancestors, Branch, BulkWrite, CommitId, History, Result, RowDelta, RowWrite};
 
 const RECORD_NAME: &str = "history record";
 
@@ -50,6 +50,8 @@ pub(crate) struct WriteFilter<'a> {
     pub skipped: &'a SkippedCopies,
     /// Whether the caller uses only the newest values of each cell, so that others may read as NULL.
     pub drops_superseded_values: bool,
+    /// If set, a [`RowWrite::is_cell_edit`] of none of these columns may be left out.
+    pub columns: Option<&'a [ColumnId]>,
 }
 
 impl WriteFilter<'_> {
@@ -61,6 +63,16 @@ impl WriteFilter<'_> {
             is_included: &|_, _| true,
             skipped: &SkippedCopies::None,
             drops_superseded_values: false,
+            columns: None,
+        }
+    }
+
+    fn has_columns_of(&self, write: &RowWrite) -> bool {
+        match (self.columns, &write.delta) {
+            (Some(columns), RowDelta::Update(cells)) if write.is_cell_edit() => {
+                cells.iter().any(|cell| columns.contains(&cell.column))
+            }
+            _ => true,
         }
     }
 }
@@ -212,10 +224,13 @@ impl<'a> TimelineReader<'a> {
             // These are the first fields of the stamp.
             let (position, sequence) = decode_prefix(RECORD_NAME, value)?;
             if is_included(position, sequence) {
+                let (stamp, write) = decode(RECORD_NAME, value)?;
+                if !filter.has_columns_of(&write) {
+                    return Ok(());
+                }
                 let size = size_of::<(Stamp, RowWrite)>() + value.len();
                 total_size += size;
                 self.budget.reserve(size)?;
-                let (stamp, write) = decode(RECORD_NAME, value)?;
                 // The incoming updates of a `MAX` or `MIN` cell are applied one by one, with their values.
                 let is_logged = position < self.branch.end_position;
                 if drops_values && is_logged && total_size > MIN_DROPPING_SIZE {

@@ -79,12 +79,31 @@ fn cell_conflict_takes_one_request_and_is_reported() {
 #[test]
 fn other_conflict_takes_two_requests() {
     run_with_both_stores(|remote| {
-        let deletion = "DELETE FROM issues WHERE id = 'a'";
-        let clone = create_conflict(remote, &format_title_update("ours"), deletion);
+        let insert = "INSERT INTO comments VALUES ('c', 'a')";
+        let clone = create_conflict(remote, insert, "DELETE FROM issues WHERE id = 'a'");
         let (report, counts) = count_requests(remote, || clone.repository.sync(None, OURS));
         assert_eq!((report.unwrap().resolved_conflict_count, counts), (1, [2, 2]));
-        assert_eq!(clone.query(TITLE_QUERY), "ours");
+        assert_eq!(clone.query("SELECT id FROM issues ORDER BY id"), "a, b");
     });
+}
+
+#[test]
+fn conflict_of_a_key_takes_one_request() {
+    let insert = |title| format!("INSERT INTO issues (id, title) VALUES ('c', '{title}')");
+    let (update, deletion) = (format_title_update("edited"), "DELETE FROM issues WHERE id = 'a'");
+    for (our_sql, their_sql, expected) in [
+        (&*insert("ours"), &*insert("theirs"), ["a|, b|, c|ours", "a|, b|, c|theirs"]),
+        (&update, deletion, ["a|edited, b|", "b|"]),
+        (deletion, &update, ["b|", "a|edited, b|"]),
+    ] {
+        for (policy, expected) in [OURS, THEIRS].into_iter().zip(expected) {
+            let remote = Remote::start_tracker();
+            let clone = create_conflict(&remote, our_sql, their_sql);
+            let (report, counts) = count_requests(&remote, || clone.repository.sync(None, policy));
+            assert_eq!((report.unwrap().writes.discarded.len(), counts), (1, [1, 1]));
+            assert_eq!(clone.query("SELECT id, title FROM issues ORDER BY id"), expected);
+        }
+    }
 }
 
 #[test]
@@ -223,7 +242,7 @@ fn draw_statement(random: &mut StdRng) -> String {
     let (issue, value) = (["a", "b"].choose(random).unwrap(), random.random_range(0..5));
     let update =
         |assignments: String| format!("UPDATE issues SET {assignments} WHERE id = '{issue}'");
-    match random.random_range(0..20) {
+    match random.random_range(0..24) {
         0..6 => update(format!("title = 't{value}'")),
         6..9 => update(format!("title = 't{value}', status = 's{value}'")),
         9..11 => format!("UPDATE issues SET assignee = 'a{value}'"),
@@ -232,6 +251,9 @@ fn draw_statement(random: &mut StdRng) -> String {
         13..16 => format!("UPDATE events SET kind = 'k{value}' WHERE issue_id = '{issue}'"),
         16 => format!("INSERT INTO comments VALUES ('c{value}', '{issue}')"),
         17 => format!("UPDATE comments SET issue_id = '{issue}'"),
+        20 => format!("DELETE FROM events WHERE issue_id = '{issue}'"),
+        21 => format!("UPDATE issues SET id = 'i{value}' WHERE id = '{issue}'"),
+        22 => format!("REPLACE INTO issues (id, title) VALUES ('i{value}', '{issue}')"),
         18 => format!("DELETE FROM issues WHERE id = '{issue}'"),
         _ => format!("INSERT INTO issues (id, title) VALUES ('{issue}', 't{value}')"),
     }

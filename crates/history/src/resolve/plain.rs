@@ -1,7 +1,7 @@
 //! The resolution that the remote makes for a push, so that a contended cell needs no second push.
 //!
 //! It is the resolution that the pushing clone would make, and covers only *plain* conflicts: both sides
-//! have updated a cell, and the losing updates of that cell are all that is discarded. The resolving commit
+//! have written a key or a cell, and the losing writes to it are all that is discarded. The resolving commit
 //! directly follows the pushed ones, and its amendments are exactly its report. The log alone therefore
 //! answers a repeated request, on any node.
 
@@ -13,9 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use super::sides::Sides;
 use super::{ConflictedMerge, Resolution, Side, WriteReport};
+use crate::history::get_table;
 use crate::timeline::TimelineReader;
 use crate::{
-    AmendmentKind, Branch, Commit, CommitContent, CommitId, Conflicted, Entry, EntryReference,
+    AmendmentKind, Branch, Commit, CommitContent, CommitId, Conflict, ConflictKind, Conflicted, Entry, EntryReference,
     History, MergeOutcome, MergeRequest, Merged, Parent, Result, Timeline, WriteId, find_tips,
 };
 
@@ -73,7 +74,7 @@ impl History {
         conflicted: &Conflicted,
         policy: &PushPolicy,
     ) -> Result<Option<Box<Merged>>> {
-        if !conflicted.has_only_cell_conflicts() {
+        if !self.are_plain(branch, &conflicted.conflicts)? {
             return Ok(None);
         }
         let Some(pulled_position) =
@@ -100,7 +101,7 @@ impl History {
                 ..ConflictedMerge::new(self, branch, timeline, round_request, conflicted)
             };
             let conflicts = &conflicted.conflicts;
-            if !conflicted.has_only_cell_conflicts()
+            if !self.are_plain(branch, &conflicted.conflicts)?
                 || Sides::run(&merge, |it| Ok(!it.writes.reader.recovery_grafts.is_empty()))?
                 || resolution.choose_unattended(&merge, conflicts, policy.winner)? < conflicts.len()
             {
@@ -126,6 +127,25 @@ impl History {
                 MergeOutcome::Unchanged => return Ok(None),
             }
         }
+    }
+
+    /// Returns whether each of `conflicts` is between writes to one key or cell, and needs a side. The
+    /// clone could instead give an insert another content key.
+    fn are_plain(&self, branch: &Branch, conflicts: &[Conflict]) -> Result<bool> {
+        for conflict in conflicts {
+            if !matches!(conflict.kind, ConflictKind::Cell | ConflictKind::Existence)
+                || !conflict.consequences.is_empty()
+            {
+                return Ok(false);
+            }
+            for key in conflict.causes.iter().filter(|cause| cause.column.is_none()) {
+                let schema = self.get_schema(branch, key.version)?;
+                if get_table(&schema, key.row.table)?.content_key.is_some() {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Returns the commits with which the remote has resolved pushes that ended with one of `commits`.
@@ -168,12 +188,6 @@ impl Entry {
             && commits.contains(&pushed.commit)
             && !commits.contains(&last.commit);
         is_resolution.then_some(&last.commit)
-    }
-}
-
-impl Conflicted {
-    fn has_only_cell_conflicts(&self) -> bool {
-        self.conflicts.iter().all(|it| it.is_between_cells() && it.consequences.is_empty())
     }
 }
 

@@ -29,6 +29,7 @@ use crate::workload::edit::EditBuilder;
 
 /// In the fleet's workload, the first writer of a contested cell syncs this long before the second.
 const RIVAL_LEAD_TIME: u64 = 500 * MILLISECOND;
+const TIME: &str = "'2020-01-01'";
 
 #[derive(clap::Args)]
 pub struct ConflictOptions {
@@ -67,40 +68,62 @@ enum Case {
     NoConflict,
     CellOurs,
     CellTheirs,
-    /// Both sides insert one key, which only the clone can resolve.
+    /// Both sides insert one key.
     Insert,
+    /// The clone refers to a row that the rival deletes. Only the clone can resolve that.
+    Reference,
+    /// Without a conflict, the clone merges an uncommitted change with the pulled commits.
+    Uncommitted,
+}
+
+/// The SQL of one measured sync.
+struct Statements {
+    rival_sql: Option<String>,
+    clone_sql: String,
+    /// Returns the name of the side whose write stands.
+    query: String,
 }
 
 impl Case {
-    const ALL: [Self; 5] =
-        [Self::NoPolicy, Self::NoConflict, Self::CellOurs, Self::CellTheirs, Self::Insert];
+    const ALL: [Self; 7] = [
+        Self::NoPolicy,
+        Self::NoConflict,
+        Self::CellOurs,
+        Self::CellTheirs,
+        Self::Insert,
+        Self::Reference,
+        Self::Uncommitted,
+    ];
 
     fn get_policy(self) -> &'static str {
         match self {
-            Self::NoPolicy => "stop",
+            Self::NoPolicy | Self::Uncommitted => "stop",
             Self::CellTheirs => "theirs",
-            Self::NoConflict | Self::CellOurs | Self::Insert => "ours",
+            Self::NoConflict | Self::CellOurs | Self::Insert | Self::Reference => "ours",
         }
     }
 
-    fn has_conflict(self) -> bool {
-        !matches!(self, Self::NoPolicy | Self::NoConflict)
-    }
-
-    /// Returns the statement that sets the cell with `index` to `value`, and the query that reads it.
-    fn format_statements(self, index: u64, value: &str) -> (String, String) {
+    /// Returns the SQL for the row with `index`, in which the clone writes `value`.
+    fn format_statements(self, index: u64, value: &str) -> Statements {
         let id = IssueId(index);
+        let update = |value| format!("UPDATE issues SET description = '{value}' WHERE id = '{id}';");
+        let insert = |value| format!("INSERT INTO events VALUES ('{id}', '{id}', '', '', NULL, '{value}', {TIME});");
         match self {
-            Self::Insert => (
-                format!(
-                    "INSERT INTO events VALUES ('{id}', '{id}', '', '', NULL, '{value}', '2020-01-01');"
-                ),
-                format!("SELECT new_value FROM events WHERE id = '{id}'"),
-            ),
-            _ => (
-                format!("UPDATE issues SET description = '{value}' WHERE id = '{id}';"),
-                format!("SELECT description FROM issues WHERE id = '{id}'"),
-            ),
+            Self::Insert => Statements {
+                rival_sql: Some(insert("rival")),
+                clone_sql: insert(value),
+                query: format!("SELECT new_value FROM events WHERE id = '{id}'"),
+            },
+            Self::Reference => Statements {
+                rival_sql: Some(format!("DELETE FROM issues WHERE id = 'parent-{index}';")),
+                clone_sql: format!("INSERT INTO comments (issue_id, author, body, created_at) VALUES ('parent-{index}', '', '{value}', {TIME});"),
+                query: format!("SELECT body FROM comments JOIN issues ON issues.id = issue_id WHERE issue_id = 'parent-{index}'"),
+            },
+            _ => Statements {
+                rival_sql: matches!(self, Self::CellOurs | Self::CellTheirs).then(|| update("rival")),
+                clone_sql: update(value),
+                query: format!("SELECT description FROM issues WHERE id = '{id}'"),
+            },
         }
     }
 }
@@ -176,6 +199,13 @@ pub fn measure_conflicts(options: &ConflictOptions, product: &Product) -> Result
         (Cluster::start_with_tls(product, &directories, &[])?, directories.work.path());
     let url = &cluster.database_url;
     load_database(&cluster.client, &workload, url, directory, Progress::start())?;
+    let rival = cluster.client.create_clone(url, &directory.join("rival"), None)?;
+    let parent_insert = format!(
+        "WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {sync_count}) \
+         INSERT INTO issues (id, title, description, priority, created_at, updated_at) \
+         SELECT 'parent-' || n, '', '', 0, {TIME}, {TIME} FROM series"
+    );
+    rival.execute_command(&["sql", &parent_insert, "--commit", "Add the parents", "--sync"])?;
     let addresses = Vec::from_iter(cluster.nodes.iter().map(|node| node.description.address));
     let link = DelayedLink::start(&addresses, Duration::from_millis(options.round_trip_ms))?;
     let control = ShimControl::create(directory.join("shim-control"))?;
@@ -194,7 +224,7 @@ pub fn measure_conflicts(options: &ConflictOptions, product: &Product) -> Result
         cluster: &cluster,
         workload,
         dataset,
-        rival: cluster.client.create_clone(url, &directory.join("rival"), None)?,
+        rival,
         clones,
         script_path: directory.join("backlog.sql"),
     };
@@ -250,12 +280,11 @@ impl Benchmark<'_> {
         let ConflictOptions { clone_count, backlog_count, .. } = *self.options;
         let plans = Vec::from_iter((0..clone_count).map(|agent| {
             let case = Case::ALL[(round + agent) as usize % Case::ALL.len()];
-            (agent, case, u64::from(round * clone_count + agent) + 1)
+            (agent, case, case.format_statements(u64::from(round * clone_count + agent) + 1, "clone"))
         }));
         let sequences = round * backlog_count + 1..=(round + 1) * backlog_count;
         let backlog = sequences.map(|sequence| self.create_edit_sql(clone_count, sequence));
-        let contested = plans.iter().filter(|(_, case, _)| case.has_conflict());
-        let contested = contested.map(|(_, case, index)| case.format_statements(*index, "rival").0);
+        let contested = plans.iter().filter_map(|(_, _, it)| it.rival_sql.clone());
         let script =
             backlog.chain(contested).map(|sql| sql + "SELECT anabranch_commit('Rival');\n");
         std::fs::write(&self.script_path, String::from_iter(script))?;
@@ -264,17 +293,20 @@ impl Benchmark<'_> {
         self.rival.execute_command(&["push"])?;
         sleep_for(RIVAL_LEAD_TIME)?;
 
-        for (agent, case, index) in plans {
-            let (clone, (statement, query)) =
-                (&self.clones[agent as usize], case.format_statements(index, "clone"));
-            let commit = self.commit_edit(agent, round + 1, &statement)?;
+        for (agent, case, Statements { rival_sql, clone_sql, query }) in plans {
+            let (clone, has_conflict) = (&self.clones[agent as usize], rival_sql.is_some());
+            let is_committed = case != Case::Uncommitted;
+            let commit = self.commit_edit(agent, round + 1, if is_committed { &clone_sql } else { "" })?;
+            if !is_committed {
+                clone.execute_command(&["sql", &clone_sql])?;
+            }
             let earlier_push_count = self.count_pushes()?;
             let Response { start, end, outcome, json, .. } = run_sync(clone, case.get_policy())?;
             let discarded = Vec::from_iter(list_discarded_commits(&json));
             ensure!(
                 outcome.is_success()
-                    && json["resolved_conflict_count"] == u64::from(case.has_conflict())
-                    && discarded.len() == usize::from(case.has_conflict())
+                    && json["resolved_conflict_count"] == u64::from(has_conflict)
+                    && discarded.len() == usize::from(has_conflict)
                     && discarded.contains(&&commit) == (case == Case::CellTheirs),
                 "a sync of the case {case:?} returned {json}"
             );
@@ -288,14 +320,13 @@ impl Benchmark<'_> {
 
     /// The cell must end with the only write that no sync lists as discarded.
     fn run_contended_round(&self, round: u32, samples: &mut Samples) -> Result<()> {
-        let (mut writes, mut query) = (Vec::new(), String::new());
+        let mut writes = Vec::new();
         self.clones.iter().try_for_each(|clone| clone.execute_command(&["pull"]))?;
         for agent in 0..self.options.clone_count {
-            let (value, statement);
-            value = format!("round {round} of clone {agent}");
-            (statement, query) = Case::CellOurs.format_statements(0, &value);
+            let value = format!("round {round} of clone {agent}");
+            let statements = Case::CellOurs.format_statements(0, &value);
             let sequence = self.options.round_count + round + 1;
-            writes.push((self.commit_edit(agent, sequence, &statement)?, value));
+            writes.push((self.commit_edit(agent, sequence, &statements.clone_sql)?, value));
         }
         let (earlier_push_count, responses) = (self.count_pushes()?, Mutex::new(Vec::new()));
         let add_response = |response| responses.lock().push(response);
@@ -321,6 +352,6 @@ impl Benchmark<'_> {
         writes.retain(|(commit, _)| !discarded.contains(commit));
         ensure!(writes.len() == 1, "no sync has discarded these writes of one cell: {writes:?}");
         self.rival.execute_command(&["pull"])?;
-        require_cell(&self.rival, &query, &writes[0].1)
+        require_cell(&self.rival, &Case::CellOurs.format_statements(0, "").query, &writes[0].1)
     }
 }

@@ -106,8 +106,11 @@ impl Case {
     /// Returns the SQL for the row with `index`, in which the clone writes `value`.
     fn format_statements(self, index: u64, value: &str) -> Statements {
         let id = IssueId(index);
-        let update = |value| format!("UPDATE issues SET description = '{value}' WHERE id = '{id}';");
-        let insert = |value| format!("INSERT INTO events VALUES ('{id}', '{id}', '', '', NULL, '{value}', {TIME});");
+        let update =
+            |value| format!("UPDATE issues SET description = '{value}' WHERE id = '{id}';");
+        let insert = |value| {
+            format!("INSERT INTO events VALUES ('{id}', '{id}', '', '', NULL, '{value}', {TIME});")
+        };
         match self {
             Self::Insert => Statements {
                 rival_sql: Some(insert("rival")),
@@ -116,11 +119,16 @@ impl Case {
             },
             Self::Reference => Statements {
                 rival_sql: Some(format!("DELETE FROM issues WHERE id = 'parent-{index}';")),
-                clone_sql: format!("INSERT INTO comments (issue_id, author, body, created_at) VALUES ('parent-{index}', '', '{value}', {TIME});"),
-                query: format!("SELECT body FROM comments JOIN issues ON issues.id = issue_id WHERE issue_id = 'parent-{index}'"),
+                clone_sql: format!(
+                    "INSERT INTO comments (issue_id, author, body, created_at) VALUES ('parent-{index}', '', '{value}', {TIME});"
+                ),
+                query: format!(
+                    "SELECT body FROM comments JOIN issues ON issues.id = issue_id WHERE issue_id = 'parent-{index}'"
+                ),
             },
             _ => Statements {
-                rival_sql: matches!(self, Self::CellOurs | Self::CellTheirs).then(|| update("rival")),
+                rival_sql: matches!(self, Self::CellOurs | Self::CellTheirs)
+                    .then(|| update("rival")),
                 clone_sql: update(value),
                 query: format!("SELECT description FROM issues WHERE id = '{id}'"),
             },
@@ -280,7 +288,11 @@ impl Benchmark<'_> {
         let ConflictOptions { clone_count, backlog_count, .. } = *self.options;
         let plans = Vec::from_iter((0..clone_count).map(|agent| {
             let case = Case::ALL[(round + agent) as usize % Case::ALL.len()];
-            (agent, case, case.format_statements(u64::from(round * clone_count + agent) + 1, "clone"))
+            (
+                agent,
+                case,
+                case.format_statements(u64::from(round * clone_count + agent) + 1, "clone"),
+            )
         }));
         let sequences = round * backlog_count + 1..=(round + 1) * backlog_count;
         let backlog = sequences.map(|sequence| self.create_edit_sql(clone_count, sequence));
@@ -296,7 +308,8 @@ impl Benchmark<'_> {
         for (agent, case, Statements { rival_sql, clone_sql, query }) in plans {
             let (clone, has_conflict) = (&self.clones[agent as usize], rival_sql.is_some());
             let is_committed = case != Case::Uncommitted;
-            let commit = self.commit_edit(agent, round + 1, if is_committed { &clone_sql } else { "" })?;
+            let commit =
+                self.commit_edit(agent, round + 1, if is_committed { &clone_sql } else { "" })?;
             if !is_committed {
                 clone.execute_command(&["sql", &clone_sql])?;
             }

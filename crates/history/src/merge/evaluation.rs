@@ -233,7 +233,9 @@ impl RowEvaluation<'_> {
         self.current.is_some()
             && write.get_status() == WriteStatus::Retracted
             && incoming.list_key_writes().next().is_none()
-            && incoming.list_cell_writes().any(|it| it.column == Some(column.id) && it.is_effective())
+            && incoming
+                .list_cell_writes()
+                .any(|it| it.column == Some(column.id) && it.is_effective())
     }
 
     /// If all `changed` writes are increments of the current row, returns it with their new status.

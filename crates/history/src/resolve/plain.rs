@@ -16,8 +16,9 @@ use super::{ConflictedMerge, Resolution, Side, WriteReport};
 use crate::history::get_table;
 use crate::timeline::TimelineReader;
 use crate::{
-    AmendmentKind, Branch, Commit, CommitContent, CommitId, Conflict, ConflictKind, Conflicted, Entry, EntryReference,
-    History, MergeOutcome, MergeRequest, Merged, Parent, Result, Timeline, WriteId, find_tips,
+    AmendmentKind, Branch, Commit, CommitContent, CommitId, Conflict, ConflictKind, Conflicted,
+    Entry, EntryReference, History, MergeOutcome, MergeRequest, Merged, Parent, Result, Timeline,
+    WriteId, find_tips,
 };
 
 /// Asks the remote to resolve the plain conflicts of a push.

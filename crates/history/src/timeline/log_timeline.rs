@@ -15,7 +15,8 @@ use super::{Layer, Lookup, RecordBlock, RecordVisitor, Timeline, scan_layers};
 use crate::log_records::{find_last_excerpt, read_records};
 use crate::memory::list_batches;
 use crate::{
-    Branch, Commit, Entry, History, HistoryError, ObservedParent, PARALLEL_ENTRY_COUNT, Result, RowWrite,
+    Branch, Commit, Entry, History, HistoryError, ObservedParent, PARALLEL_ENTRY_COUNT, Result,
+    RowWrite,
 };
 
 /// Beyond entries of this many bytes, a timeline for known commits omits the writes of other rows.
@@ -39,7 +40,9 @@ impl LogTimeline {
             let schema = history.get_schema(schemas, changeset.version).ok();
             for (row, write) in changeset.list_row_writes() {
                 let table = schema.as_ref().and_then(|schema| schema.get_table(row.table));
-                rows.extend(list_related_rows(table.map(Arc::as_ref), write).into_iter().chain([row]));
+                rows.extend(
+                    list_related_rows(table.map(Arc::as_ref), write).into_iter().chain([row]),
+                );
             }
         }
         let selected_rows = Some(rows);
@@ -64,7 +67,9 @@ fn list_related_rows(table: Option<&TableSchema>, write: &RowWrite) -> Vec<RowId
         let key = parent.key.clone().or_else(|| {
             let unwritten = Some(vec![Value::Null; table.columns.len()]);
             let cells = write.delta.apply(table, &write.key, unwritten).ok()??;
-            Some(Key::from_values(table.get_column_indexes(&foreign_key.columns).map(|it| &cells[it])))
+            Some(Key::from_values(
+                table.get_column_indexes(&foreign_key.columns).map(|it| &cells[it]),
+            ))
         })?;
         Some(RowId { table: foreign_key.parent_table, key })
     };
@@ -130,7 +135,8 @@ impl IndexedSuffix {
         while first_position > position {
             let (excerpt_index, excerpt) = find_last_excerpt(nodes, &branch.log, index)?.unzip();
             let indexes = excerpt_index.unwrap_or(0) + 1..=index;
-            let mut log = read_records(nodes, &branch.log, indexes, Direction::Backward, usize::MAX);
+            let mut log =
+                read_records(nodes, &branch.log, indexes, Direction::Backward, usize::MAX);
             let entries = std::iter::from_fn(|| {
                 (first_position > position && Some(index) > excerpt_index).then(|| -> Result<_> {
                     let encoded = log.next().ok_or(HistoryError::EntryNotHeld(index))??;

@@ -164,7 +164,12 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
 }
 
 /// With `selected_rows`, this omits the records for which [`find_written_row`] returns another row.
-fn select_commit_records(stamp: &Stamp, commit: &Commit, selected_rows: Option<&HashSet<RowId>>, records: &mut RecordBlock) {
+fn select_commit_records(
+    stamp: &Stamp,
+    commit: &Commit,
+    selected_rows: Option<&HashSet<RowId>>,
+    records: &mut RecordBlock,
+) {
     let position = stamp.position;
     records.add_record(&encode_commit_subject(&stamp.id), position, stamp);
     if let CommitKind::Graft { missing } = &commit.kind {
@@ -184,8 +189,7 @@ fn select_commit_records(stamp: &Stamp, commit: &Commit, selected_rows: Option<&
     list_amendment_records(stamp, commit, records);
     let written = commit.changesets.iter().flat_map(|changeset| &changeset.tables);
     let amended = commit.amendments.iter().flat_map(|amendment| &amendment.writes.tables);
-    let is_choice =
-        |it: &RowWrite| it.kind.is_resolution() && it.kind != WriteKind::Provisional;
+    let is_choice = |it: &RowWrite| it.kind.is_resolution() && it.kind != WriteKind::Provisional;
     let has_key_change = |writes: &TableWrites| {
         writes.has_former_keys()
             || matches!(writes, TableWrites::Rows(rows) if rows.iter().any(is_choice))
@@ -218,7 +222,9 @@ fn select_commit_records(stamp: &Stamp, commit: &Commit, selected_rows: Option<&
                 }
             };
             for write in writes {
-                if selected_rows.is_none_or(|it| it.contains(&RowId { table, key: write.key.clone() })) {
+                if selected_rows
+                    .is_none_or(|it| it.contains(&RowId { table, key: write.key.clone() }))
+                {
                     list_write_records(stamp, (version, table), write, records);
                 }
                 if let WriteKind::Copy(identity) = write.kind {
@@ -246,7 +252,12 @@ fn select_commit_records(stamp: &Stamp, commit: &Commit, selected_rows: Option<&
     copies.iter().for_each(|(subject, row)| records.add_record(subject, position, &(stamp, row)));
 }
 
-fn list_write_records(stamp: &Stamp, (version, table): (SchemaVersion, TableId), write: &RowWrite, records: &mut RecordBlock) {
+fn list_write_records(
+    stamp: &Stamp,
+    (version, table): (SchemaVersion, TableId),
+    write: &RowWrite,
+    records: &mut RecordBlock,
+) {
     let subject = encode_write_subject(version, table, &write.key, write.is_overwrite());
     records.add_record(&subject, stamp.position, &(stamp, write));
     if (matches!(write.delta, RowDelta::Delete(_)) && !write.kind.is_legacy())
@@ -311,7 +322,11 @@ pub(crate) fn list_entry_records(entry: &Entry, records: &mut RecordBlock) {
 }
 
 /// Like [`select_commit_records`], for one entry.
-pub(super) fn select_entry_records(entry: &Entry, selected_rows: Option<&HashSet<RowId>>, records: &mut RecordBlock) {
+pub(super) fn select_entry_records(
+    entry: &Entry,
+    selected_rows: Option<&HashSet<RowId>>,
+    records: &mut RecordBlock,
+) {
     for (stamp, commit) in entry.list_stamped_commits() {
         select_commit_records(&stamp, commit, selected_rows, records);
     }

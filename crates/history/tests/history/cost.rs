@@ -281,3 +281,54 @@ fn new_child_reads_the_missed_key_updates_of_its_parent_once() {
     let record_count = timeline.record_count.into_inner();
     assert!(record_count < 10 * UPDATE_COUNT, "{record_count}");
 }
+
+#[test]
+fn winning_update_reads_the_same_number_of_records_however_often_its_row_was_written() {
+    let mut remote =
+        Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT, n INTEGER)")
+            .execute("INSERT INTO t VALUES (1, 'first', 0)");
+    let record_counts = [50, 250].map(|update_count| {
+        for _ in 0..update_count {
+            remote = remote.execute("UPDATE t SET title = n, n = n + 1");
+        }
+        let commits = [remote.commit("UPDATE t SET title = 'ours'")];
+        let expected = remote.merge(commits[0].clone());
+        remote = remote.execute("UPDATE t SET title = 'theirs'");
+        let (history, branch) = (&remote.history, &remote.branch);
+        let parents = vec![Parent::Entry(branch.get_tip()), commits[0].to_parent()];
+        let (header, timeline) = (
+            describe_commit(branch, parents, 0),
+            CountingTimeline::new(remote.build_write_index()),
+        );
+        let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
+        let outcome = history.merge_and_resolve(branch, &timeline, request, &header, Side::Ours);
+        let Ok(MergeOutcome::Merged(merged)) = outcome else { panic!("{outcome:?}") };
+        let compute_root = |branch| history.get_head(branch).unwrap().get_root_hash().unwrap();
+        assert_eq!(compute_root(&merged.branch), compute_root(&expected.branch));
+        timeline.record_count.into_inner()
+    });
+    assert_eq!(record_counts[0], record_counts[1]);
+}
+
+#[test]
+fn timeline_for_a_new_child_holds_no_writes_of_other_parents() {
+    let old = Database::new(
+        "CREATE TABLE parents (id INTEGER PRIMARY KEY, n INTEGER);
+         CREATE TABLE children (id INTEGER PRIMARY KEY, parent_id INTEGER REFERENCES parents (id))",
+    )
+    .execute(
+        "INSERT INTO parents WITH RECURSIVE series (n) AS
+           (SELECT 0 UNION ALL SELECT n + 1 FROM series WHERE n < 500) SELECT n, 0 FROM series",
+    );
+    let commits = [old.commit("INSERT INTO children VALUES (1, 1)")];
+    // The key update makes the guard read the writes of each referenced parent.
+    let mut new = old.execute("UPDATE parents SET id = -1 WHERE id = 0");
+    for _ in 0..40 {
+        new = new.execute("UPDATE parents SET n = n + 1");
+    }
+    let timeline = LogTimeline::for_commits(&new.history, &new.branch, &commits);
+    let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
+    let outcome = new.history.merge(&new.branch, &timeline, request);
+    assert!(matches!(outcome, Ok(MergeOutcome::Merged(_))));
+    assert!((40..1000).contains(&timeline.count_records()), "{}", timeline.count_records());
+}

@@ -14,7 +14,8 @@ use std::rc::Rc;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Branch, Commit, CommitKind, Conflict, EntryReference, History, LogTimeline, MergeRequest, Parent, Upgrade,
+    Branch, Commit, CommitKind, Conflict, EntryReference, History, LogTimeline, MergeRequest,
+    Parent, Upgrade,
 };
 use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::SchemaVersion;

@@ -4,7 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use super::host::{Host, INITIAL_SEED, VICTIM};
+use anabranch_client::{ConflictPolicy, Side};
+
+use super::host::{Host, INITIAL_SEED, NEIGHBOR, VICTIM};
 use crate::support::{INCREMENT, TRACKER_ROWS, TestClone, run_with_both_stores};
 
 #[derive(Debug)]
@@ -51,5 +53,36 @@ fn small_commit_and_its_sync_make_few_file_operations() {
         assert_eq!(sync.sync_count, 2, "{sync:?}");
         assert!(sync.state_read_count <= 12 && sync.segment_listing_count <= 8, "{sync:?}");
         assert!(sync.operation_count <= 150, "{sync:?}");
+    });
+}
+
+#[test]
+fn conflict_that_the_leader_resolves_adds_no_disk_sync() {
+    run_with_both_stores(|remote| {
+        let host = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
+        let (victim, rival) =
+            (host.create_clone(VICTIM).unwrap(), host.open_clone(NEIGHBOR).unwrap());
+        let count_syncs = |our_sql: &str, their_sql: &str, conflict_count| {
+            rival.sync();
+            victim.sync();
+            rival.commit_sql(their_sql);
+            rival.sync();
+            victim.commit_sql(our_sql);
+            let policy = ConflictPolicy::Choose(Side::Ours);
+            let cost = measure_cost(&host, |clone| {
+                let report = clone.repository.sync(None, policy).unwrap();
+                assert_eq!(report.resolved_conflict_count, conflict_count);
+            });
+            cost.sync_count
+        };
+        count_syncs(INCREMENT, INCREMENT, 0);
+        let plain_count = count_syncs(INCREMENT, INCREMENT, 0);
+        let [ours, theirs] =
+            ["ours", "theirs"].map(|it| format!("UPDATE issues SET title = '{it}'"));
+        assert_eq!(count_syncs(&ours, &theirs, 2), plain_count);
+        // The clone saves its own resolution with the mark of its second push.
+        let insert = "INSERT INTO comments VALUES ('c', 'a')";
+        let count = count_syncs(insert, "DELETE FROM issues WHERE id = 'a'", 1);
+        assert!(count <= plain_count + 2, "{count} syncs, and {plain_count} without a conflict");
     });
 }

@@ -45,10 +45,11 @@ impl Branch {
         Ok(Entry::from_record(&encoded.ok_or(HistoryError::EntryNotHeld(index))??)?)
     }
 
-    /// Returns the entry that has the commit at `position`. The search starts at the end of the log, which
-    /// is usually in memory.
+    /// Returns the entry that has the commit at `position`. Nearly every entry has a commit, so the
+    /// search reads no older part of the log than that implies.
     pub(crate) fn find_entry_at(&self, nodes: &NodeStore, position: u64) -> Result<Entry> {
-        let (mut low, mut high, mut distance) = (0, self.tip.index, 1_u64);
+        let (mut low, mut high) = (0, self.tip.index);
+        let mut distance = self.end_position.saturating_sub(position).max(1);
         while low < high {
             let index = low.midpoint(high).max(high.saturating_sub(distance));
             distance = distance.saturating_mul(2);

@@ -14,10 +14,7 @@ use super::records::{find_written_row, select_entry_records};
 use super::{Layer, Lookup, RecordBlock, RecordVisitor, Timeline, scan_layers};
 use crate::log_records::{find_last_excerpt, read_records};
 use crate::memory::list_batches;
-use crate::{
-    Branch, Commit, Entry, History, HistoryError, ObservedParent, PARALLEL_ENTRY_COUNT, Result,
-    RowWrite,
-};
+use crate::{Branch, Commit, Entry, History, HistoryError, PARALLEL_ENTRY_COUNT, Result, RowWrite};
 
 /// Beyond entries of this many bytes, a timeline for known commits omits the writes of other rows.
 const MAX_UNFILTERED_LENGTH: usize = 128 << 10;
@@ -61,19 +58,18 @@ fn list_related_rows(table: Option<&TableSchema>, write: &RowWrite) -> Vec<RowId
     let parents = write.metadata.iter().flat_map(|metadata| &metadata.parents);
     let origins = write.observed_base.iter().flat_map(|base| &base.origins);
     let origins = origins.chain(parents.clone().flat_map(|parent| &parent.origins));
-    let find_parent_row = |parent: &ObservedParent| {
-        let (table, index) = (table?, parent.foreign_key_index as usize);
-        let foreign_key = table.foreign_keys.get(index)?;
-        let key = parent.key.clone().or_else(|| {
-            let unwritten = Some(vec![Value::Null; table.columns.len()]);
-            let cells = write.delta.apply(table, &write.key, unwritten).ok()??;
-            Some(Key::from_values(
-                table.get_column_indexes(&foreign_key.columns).map(|it| &cells[it]),
-            ))
-        })?;
-        Some(RowId { table: foreign_key.parent_table, key })
-    };
-    origins.map(|origin| origin.source.clone()).chain(parents.filter_map(find_parent_row)).collect()
+    let mut rows = Vec::from_iter(origins.map(|origin| origin.source.clone()));
+    let Some(table) = table.filter(|table| !table.foreign_keys.is_empty()) else { return rows };
+    let unwritten = Some(vec![Value::Null; table.columns.len()]);
+    let Ok(Some(cells)) = write.delta.apply(table, &write.key, unwritten) else { return rows };
+    for (index, foreign_key) in (0..).zip(&table.foreign_keys) {
+        let observed = parents.clone().find(|parent| parent.foreign_key_index == index);
+        let values = table.get_column_indexes(&foreign_key.columns).map(|it| &cells[it]);
+        let key =
+            observed.and_then(|it| it.key.clone()).unwrap_or_else(|| Key::from_values(values));
+        rows.push(RowId { table: foreign_key.parent_table, key });
+    }
+    rows
 }
 
 #[derive(Default)]

@@ -4,6 +4,8 @@
 //! other than a commit, or else the operation has restarted. So the mirror has every entry that the
 //! clone has pulled, and every commit that the clone knows to be acknowledged.
 
+use std::collections::HashSet;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{Commit, Conflict, HistoryError};
 use anabranch_mirror::{Mirror, MirrorError, MissingHistory, VersionRange};
@@ -175,7 +177,10 @@ fn merge_mirror(
         let (mirror, refusals) = (mirror.hash, refusals.to_vec());
         let source = MergeSource::Remote { mirror, refusals, checks_late_commits: true };
         let merging = Merging::new(update, connections, source).without_fetching();
-        let merged = merging.with_accepted_consequences(is_only_author).run(policy)?;
+        let mut merged = merging.with_accepted_consequences(is_only_author).run(policy)?;
+        // A choice for the uncommitted changes can repeat the remote's choice for the commits.
+        let listed: HashSet<_> = report.writes.discarded.iter().map(ToString::to_string).collect();
+        merged.writes.discarded.retain(|it| listed.is_empty() || !listed.contains(&it.to_string()));
         report.resolved_conflict_count += merged.resolved_conflict_count;
         report.writes.append_listing(merged.writes);
         // The commits that the merge found in the mirror were delivered by an unanswered push.

@@ -283,10 +283,16 @@ fn compare_sync(
     if actual != expected {
         return Err(format!("outcomes differ: {actual:#?}, expected {expected:#?}"));
     }
-    if report.resolved_conflict_count == 0 || push_count != 1 || report.has_uncommitted_changes {
+    if report.resolved_conflict_count == 0 || push_count != 1 {
         return Ok(if push_count > 1 { "resolved by the clone" } else { "other" });
     }
-    let repeated = if random.random() { repeating.try_sync() } else { repeating.try_pull() };
+    // Only the uncommitted changes still need the policy.
+    let policy =
+        if repeating.get_status().unwrap().is_dirty { policy } else { ConflictPolicy::Stop };
+    let repeated = match random.random() {
+        true => repeating.repository.sync(None, policy),
+        false => repeating.pull(None, policy),
+    };
     match repeated.map(|report| Outcome::new(&repeating, &report)) {
         Ok(repeated) if repeated == expected => {}
         repeated => {

@@ -9,7 +9,8 @@ use std::hash::{BuildHasher, DefaultHasher, Hash, Hasher, RandomState};
 use anabranch_table::{
     CanonicalTables, ColumnId, Key, RowChange, RowId, Snapshot, TableId, TableSchema, Value,
 };
-use bytes::Bytes;
+use anabranch_tree::Difference;
+use anabranch_tree::bulk::{SortedRecords, Stage};
 use itertools::{Itertools, izip};
 
 use super::changes::Changes;
@@ -29,6 +30,9 @@ const TRIAL_ROW_COUNT: u64 = 1 << 20;
 
 /// The number of updated rows whose former selecting cells one evaluation restores.
 pub(super) const RESTORED_ROW_COUNT: usize = 1 << 16;
+
+/// The length of the filter that keeps most rows which were not updated out of a sort.
+const KEY_FILTER_LENGTH: usize = 1 << 18;
 
 /// The alternative sets of sources that yield a row. Without any, its sources are unknown.
 pub type SourceSets = BTreeSet<BTreeSet<RowId>>;
@@ -135,65 +139,79 @@ impl StepExecutor<'_> {
         state: &StepState,
         (old_tables, old_state): (&CanonicalTables, &StepState),
     ) -> Result<Vec<RowId>> {
-        let (identity, mut rows) = (RowIdentity::new(self.step, producer), Vec::new());
+        let identity = RowIdentity::new(self.step, producer);
         let query = producer.query.as_ref().and_then(|query| query.source_keys.as_ref());
         let is_compared = |table: &TableId| identity.tables.contains(table);
         let Some(query) = query.filter(|it| it.tables.iter().any(is_compared)) else {
-            return Ok(rows);
+            return Ok(Vec::new());
         };
         let [old_output, output] =
             [old_state, state].map(|state| state.trees.clone().unwrap_or_default().rows);
         let input = Snapshot::from_canonical(self.step.input_schema.clone(), old_tables);
         let previous = Previous { tables: old_tables, input, state: old_state, states: &[] };
-        let updates = (old_output.diff(self.nodes, &output))
-            .filter_map_ok(|it| Some((it.key, [it.before?, it.after?])));
-        for batch in &updates.chunks(RESTORED_ROW_COUNT) {
-            let hasher = RandomState::new();
-            let hash_values = |values: [Bytes; 2]| values.map(|it| hasher.hash_one(&it[..]));
-            let stored: BTreeMap<_, _> =
-                batch.map_ok(|(key, values)| (key, hash_values(values))).try_collect()?;
-            let origins = match self.list_changes(&previous)? {
-                Some(changes) => self.find_affected_origins(producer, &changes)?,
-                None => None,
-            };
-            // Several equal rows can have one key, of which a collision rule stores one.
-            let mut sources = BTreeMap::<_, [BTreeSet<Key>; 2]>::new();
-            let inputs = [&previous.input, &self.input];
-            for (index, input) in inputs.into_iter().enumerate() {
-                let mut evaluator =
-                    Evaluator::new(self.context, input, producer, &self.step.table)?;
-                evaluator.source_keys = Some(query);
-                evaluate_rows(evaluator, origins.as_ref(), &mut |source_keys, (key, value)| {
-                    if let Some((key, hashes)) = stored.get_key_value(key)
-                        && hashes[index] == hasher.hash_one(value)
-                    {
-                        sources.entry(key).or_default()[index].insert(Key::from_slice(source_keys));
-                    }
-                    Ok(())
-                })?;
+        // A sort brings each updated row together with the rows that both inputs yield for its key.
+        let (hasher, mut job) = (RandomState::new(), self.context.start_job());
+        let hash_bytes = |bytes: &[u8]| hasher.hash_one(bytes).to_le_bytes();
+        let get_filter_index = |key: &[u8]| hasher.hash_one(key) as usize % KEY_FILTER_LENGTH;
+        let (mut writer, mut key_filter) = (job.create_stream_writer(1), Vec::new());
+        for difference in old_output.diff(self.nodes, &output) {
+            if let Difference { key, before: Some(before), after: Some(after) } = difference? {
+                key_filter.resize(KEY_FILTER_LENGTH, false);
+                key_filter[get_filter_index(&key)] = true;
+                for (input_index, value) in [(0, before), (1, after)] {
+                    writer.emit(0, &key, &[&[input_index][..], &hash_bytes(&value)].concat())?;
+                }
             }
-            for (key, source_keys) in sources.into_iter().filter(|it| it.1[0].is_disjoint(&it.1[1]))
-            {
-                let [Some(old), Some(new)] = source_keys.each_ref().map(BTreeSet::first) else {
-                    continue;
-                };
-                let mut has_other_source = false;
-                for (table, old, new) in izip!(&query.tables, old.to_values()?, new.to_values()?) {
-                    // An earlier statement may have changed the key of one row. The trials cover that.
-                    if let (true, Value::Blob(old), Value::Blob(new)) =
-                        (old != new && is_compared(table), old, new)
-                    {
-                        for (input, key) in inputs.into_iter().zip([new, old]) {
-                            has_other_source |=
-                                input.get_rows_tree(*table).get(self.nodes, &key)?.is_some();
+        }
+        if key_filter.is_empty() {
+            return Ok(Vec::new());
+        }
+        let origins = match self.list_changes(&previous)? {
+            Some(changes) => self.find_affected_origins(producer, &changes)?,
+            None => None,
+        };
+        let inputs = [&previous.input, &self.input];
+        for (input_index, input) in (0..).zip(inputs) {
+            let mut evaluator = Evaluator::new(self.context, input, producer, &self.step.table)?;
+            evaluator.source_keys = Some(query);
+            evaluate_rows(evaluator, origins.as_ref(), &mut |source_keys, (key, value)| {
+                if key_filter[get_filter_index(key)] {
+                    let record = [&[input_index][..], &hash_bytes(value), source_keys].concat();
+                    writer.emit(0, key, &record)?;
+                }
+                Ok(())
+            })?;
+        }
+        let has_other_source = |sources: &[BTreeSet<Key>; 2]| -> Result<bool> {
+            let ([Some(old), Some(new)], true) =
+                (sources.each_ref().map(BTreeSet::first), sources[0].is_disjoint(&sources[1]))
+            else {
+                return Ok(false);
+            };
+            for (table, old, new) in izip!(&query.tables, old.to_values()?, new.to_values()?) {
+                // An earlier statement may have changed the key of one row. The trials cover that.
+                if let (true, Value::Blob(old), Value::Blob(new)) =
+                    (old != new && is_compared(table), old, new)
+                {
+                    for (input, key) in inputs.into_iter().zip([new, old]) {
+                        if input.get_rows_tree(*table).get(self.nodes, &key)?.is_some() {
+                            return Ok(true);
                         }
                     }
                 }
-                let row = RowId { table: self.step.table.id, key: Key::from_slice(key) };
-                rows.extend(has_other_source.then_some(row));
             }
-        }
-        Ok(rows)
+            Ok(false)
+        };
+        let stage = Stage::new(format!("trace {}", self.step.table.name));
+        let output = job.reduce(&stage, writer.finish()?.swap_remove(0), |records, _| {
+            let mut keys = Vec::new();
+            while let Some((key, sources)) = read_stored_sources(records)? {
+                keys.extend(has_other_source(&sources)?.then_some(key));
+            }
+            Ok::<_, crate::MigrateError>(keys)
+        })?;
+        let table = self.step.table.id;
+        Ok(output.results.into_iter().flatten().map(|key| RowId { table, key }).collect())
     }
 
     /// Like [`Self::list_reselected_rows`], for the updates of `table`. A trial cannot tell a
@@ -505,6 +523,27 @@ impl Trials<'_> {
     fn compute_fingerprint(&self, entry: Entry<'_>) -> Result<Fingerprint> {
         self.executor.compute_fingerprint(entry, &self.identity.own_cells)
     }
+}
+
+/// Consumes the records of the next key. Returns that key, and for each of two inputs the source keys
+/// of the rows that equal its stored row. Several can, of which a collision rule stores one.
+///
+/// A record has the index of an input and the hash of a row. Source keys follow unless that is the
+/// stored row, whose record therefore sorts directly before those of the equal rows.
+fn read_stored_sources(records: &mut SortedRecords) -> Result<Option<(Key, [BTreeSet<Key>; 2])>> {
+    const PREFIX_LENGTH: usize = 1 + size_of::<u64>();
+    let Some(key) = records.peek()?.map(|(key, _)| Key::from_slice(key)) else { return Ok(None) };
+    let (mut sources, mut stored) = (<[BTreeSet<Key>; 2]>::default(), None);
+    while let Some((_, record)) = records.peek()?.filter(|(other, _)| **other == key[..]) {
+        let (prefix, source_keys) = record.split_first_chunk::<PREFIX_LENGTH>().expect("a prefix");
+        if source_keys.is_empty() {
+            stored = Some(*prefix);
+        } else if stored == Some(*prefix) {
+            sources[usize::from(prefix[0])].insert(Key::from_slice(source_keys));
+        }
+        records.next()?;
+    }
+    Ok(Some((key, sources)))
 }
 
 /// Passes the valid rows of `origins`, or of all origins, to `sink`.

@@ -193,7 +193,7 @@ impl HeadMerger<'_> {
             }
             differences.extend(written.bulk_writes);
         } else if let Some((first_position, bulk_writes)) = self.find_adoptable_writes()? {
-            // The author's tree is the result, except for rows that others have written.
+            // The last author's tree is the result, except for rows that others have written.
             let (unseen, mut key_trees) =
                 scan_long_window(history, reader, version, first_position)?;
             let has_bulk_amendment = incoming.bulk_writes.len() > bulk_writes.len();
@@ -203,11 +203,12 @@ impl HeadMerger<'_> {
                 add_rows(unseen.rows.into_iter().filter(is_adopted).collect(), false);
                 for (table, write) in bulk_writes {
                     let work = work.entry(table).or_default();
-                    work.add_difference(write.before, current.get_rows_tree(table));
+                    let earlier = work.adopted_rows.replace(write.after.into());
+                    let earlier = earlier.unwrap_or_else(|| current.get_rows_tree(table));
+                    work.add_difference(write.before, earlier);
                     if let Some(keys) = key_trees.remove(&table) {
                         work.add_difference(Tree::default(), keys);
                     }
-                    work.adopted_rows = Some(write.after.into());
                 }
                 return Ok(work);
             }
@@ -227,25 +228,28 @@ impl HeadMerger<'_> {
         Ok(work)
     }
 
-    /// If each table has at most one incoming bulk write, and its author saw the current base,
+    /// If the author of each incoming bulk write saw the current base and the table's earlier ones,
     /// returns those writes and the first position that one of their authors did not see.
     fn find_adoptable_writes(&self) -> Result<Option<(u64, BulkWrites)>> {
         let state = self.rows.branch.get_state(self.rows.version)?;
         let mut first_position = u64::MAX;
-        let mut bulk_writes = Vec::new();
-        for accepted in &self.entry.commits {
-            let changesets = accepted.commit.changesets.iter();
+        let (mut bulk_writes, mut last_writers) = (Vec::new(), BTreeMap::new());
+        for (stamp, commit) in self.entry.list_stamped_commits() {
+            let changesets = commit.changesets.iter();
             let changesets = changesets.filter(|changeset| changeset.version == self.rows.version);
             for (table, writes) in changesets.flat_map(|changeset| &changeset.tables) {
                 if let TableWrites::Bulk(write) = writes {
-                    first_position = first_position.min(accepted.ancestors.get_prefix());
+                    let earlier = last_writers.insert(*table, stamp.clone());
+                    if earlier.is_some_and(|earlier| !stamp.descends_from(&earlier)) {
+                        return Ok(None);
+                    }
+                    first_position = first_position.min(stamp.ancestors.get_prefix());
                     bulk_writes.push((*table, write.clone()));
                 }
             }
         }
         let is_adoptable = self.base.is_none()
             && !bulk_writes.is_empty()
-            && bulk_writes.iter().map(|(table, _)| table).all_unique()
             && bulk_writes.iter().all(|(table, write)| write.base == state.get_base_tree(*table));
         Ok(is_adoptable.then_some((first_position, bulk_writes)))
     }

@@ -211,16 +211,16 @@ impl History {
             _ => None,
         };
         let late_commits = validate::LateCommits::default();
+        let stamped: Vec<_> = entry.list_stamped_commits().collect();
         let index_commit = |(stamp, commit): &(_, &Commit)| {
             if prepared.is_none() {
-                validate::validate_commit(self, &output, &late_commits, stamp, commit)?;
+                validate::validate_commit(self, &output, &late_commits, &stamped, stamp, commit)?;
             }
             reader.budget.reserve(stamp.ancestors.get_size() * commit.count_writes())?;
             let mut records = RecordBlock::with_commit_capacity();
             list_commit_records(stamp, commit, &mut records);
             Ok(records)
         };
-        let stamped: Vec<_> = entry.list_stamped_commits().collect();
         let records: Result<Vec<_>> =
             map_batch(&stamped, stamped.len(), PARALLEL_ROW_COUNT, index_commit);
         let records = RecordBlock::concatenate(records?);

@@ -50,11 +50,13 @@ fn reject(error: impl std::fmt::Display) -> Rejection {
     Rejection::Invalid(error.to_string())
 }
 
-/// Validates `commit` for `branch`, whose chain includes the merge's own upgrades.
+/// Validates `commit` for `branch`, whose chain includes the merge's own upgrades. The result holds
+/// if the earlier ones of the `incoming` commits are valid too.
 pub(super) fn validate_commit(
     history: &History,
     branch: &Branch,
     late_commits: &LateCommits,
+    incoming: &[(Stamp, &Commit)],
     stamp: &Stamp,
     commit: &Commit,
 ) -> Result<()> {
@@ -64,8 +66,9 @@ pub(super) fn validate_commit(
         return Err(HistoryError::ChainMismatch { commit: commit.id(), version });
     }
     history.require_deliverable(branch, commit)?;
-    let validator =
-        Validator { history, branch, late_commits, stamp, oldest_unpulled_write: OnceLock::new() };
+    let earlier = &incoming[..incoming.partition_point(|it| it.0.position < stamp.position)];
+    let oldest_unpulled_write = OnceLock::new();
+    let validator = Validator { history, branch, late_commits, earlier, stamp, oldest_unpulled_write };
     validator.validate_changesets(commit).map_err(|rejection| match rejection {
         Rejection::Invalid(reason) => HistoryError::InvalidCommit { commit: commit.id(), reason },
         Rejection::Failed(error) => error,
@@ -94,6 +97,8 @@ struct Validator<'a> {
     history: &'a History,
     branch: &'a Branch,
     late_commits: &'a LateCommits,
+    /// The incoming commits before this one.
+    earlier: &'a [(Stamp, &'a Commit)],
     stamp: &'a Stamp,
     oldest_unpulled_write: OnceLock<Option<SchemaVersion>>,
 }
@@ -321,7 +326,14 @@ impl Validator<'_> {
         let head =
             state.get_head_tree(table.id).compact(&self.history.get_nodes().with_write_through());
         let head = head.map_err(reject)?;
-        self.validate_rows_tree(table, &write.before, &head)?;
+        // Each of a series of bulk commits differs more from the head, but little from the one before.
+        let ancestors = self.earlier.iter().rev().filter(|it| self.stamp.descends_from(&it.0));
+        let changesets = ancestors.flat_map(|it| &it.1.changesets).filter(|it| it.version == version);
+        let earlier_rows = changesets.flat_map(|it| &it.tables).find_map(|writes| match writes {
+            (id, TableWrites::Bulk(earlier)) if *id == table.id => Some(&earlier.after),
+            _ => None,
+        });
+        self.validate_rows_tree(table, &write.before, earlier_rows.unwrap_or(&head))?;
         self.validate_rows_tree(table, &write.after, &write.before)?;
         self.validate_rows_tree(table, &write.base, &state.get_base_tree(table.id))?;
         let nodes = self.history.get_nodes();

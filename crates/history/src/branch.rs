@@ -215,6 +215,31 @@ impl Branch {
         Ok(Self::from_record(&self.to_record())?)
     }
 
+    /// Frees the nodes of the trees that have been written. An edit frees those of its own tree, but an
+    /// old version or an idle branch would keep them forever.
+    pub fn release_written_nodes(&mut self, nodes: &NodeStore) {
+        let release = |tree: &mut LayeredTree| {
+            if nodes.has_written_trees(tree) {
+                *tree = tree.to_stored();
+            }
+        };
+        release(&mut self.log);
+        let mut trees = Vec::from_iter(self.bulk_trees.values_mut().flatten());
+        trees.extend(self.lineage.values_mut().flat_map(|lineage| lineage.values_mut()));
+        for VersionState { head, base, run } in self.versions.values_mut() {
+            for TableTrees { rows, indexes } in head.values_mut() {
+                indexes.values_mut().chain([rows]).for_each(release);
+            }
+            trees.extend(base.values_mut());
+            if let Some(run) = run.as_mut().filter(|run| nodes.has_written_trees(*run)) {
+                *run = run.to_stored();
+            }
+        }
+        for tree in trees.into_iter().filter(|tree| nodes.has_written_trees(*tree)) {
+            *tree = tree.to_stored();
+        }
+    }
+
     /// Returns the size of the tree nodes that are only in memory.
     pub(crate) fn get_unpersisted_bytes(&self) -> u64 {
         let mut byte_count = 0;

@@ -120,8 +120,8 @@ pub enum HistoryError {
     /// The earlier pushes of a batch have used its memory. The push can be repeated.
     #[error("the other pushes of the batch have used its memory")]
     BatchFull,
-    /// A CHECK constraint may take long on the merged rows, or a migration does on those of a late
-    /// commit. The push needs [`crate::History::prepare_push`].
+    /// A CHECK constraint may take long on the merged rows. The push needs
+    /// [`crate::History::prepare_pushes`].
     #[error("checking the merged rows would delay the other pushes of the batch")]
     ExpensiveCheck,
     /// A migration does not give the result that the entry of its upgrade records.

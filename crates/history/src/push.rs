@@ -18,14 +18,11 @@ use crate::{
     PreparedMerge, PushPolicy, Result, TableWrites, Upgrade, WriteIndex,
 };
 
-/// A push with more listed row writes than this delays other pushes noticeably.
-const EXPENSIVE_WRITE_COUNT: usize = 1000;
+/// The leader resolves no conflict of a push with more rows than this.
+const MAX_RESOLVED_ROW_COUNT: usize = 1000;
 
-/// So does one whose CHECK constraints may compare more bytes than this.
+/// A push whose CHECK constraints may compare more bytes than this delays other pushes noticeably.
 const EXPENSIVE_CHECK_COST: u64 = 1 << 24;
-
-/// So do late commits whose migrations take more [work](anabranch_tree::BulkContext::add_work) than this.
-const EXPENSIVE_MIGRATION_WORK: u32 = 1 << 15;
 
 /// The encoded length at which the conflicts of a result end.
 const MAX_CONFLICT_LIST_LENGTH: usize = 1 << 20;
@@ -41,7 +38,7 @@ pub struct Push {
     pub policy: Option<PushPolicy>,
     /// The ID of the pushing token.
     pub token_id: Option<u64>,
-    /// The result of [`History::prepare_push`], if it was called.
+    /// The result of [`History::prepare_pushes`], if it was called.
     pub prepared: Option<PreparedMerge>,
 }
 
@@ -64,14 +61,14 @@ impl Push {
         changesets.flat_map(|changeset| &changeset.tables)
     }
 
-    fn is_large(&self) -> bool {
+    /// Returns the number of rows that the push writes or guards, which is `usize::MAX` with a bulk write.
+    pub fn count_rows(&self) -> usize {
         let count_writes = |(_, writes): &(_, TableWrites)| match writes {
             TableWrites::Rows(writes) => writes.len(),
-            TableWrites::Bulk(_) => EXPENSIVE_WRITE_COUNT + 1,
+            TableWrites::Bulk(_) => usize::MAX,
         };
         let guarded_row_count = self.claim_guard.as_ref().map_or(0, |guard| guard.rows.len());
-        let write_count: usize = self.list_writes().map(count_writes).sum();
-        write_count.max(guarded_row_count) > EXPENSIVE_WRITE_COUNT
+        self.list_writes().map(count_writes).fold(0, usize::saturating_add).max(guarded_row_count)
     }
 
     fn is_writing_any(&self, rows: &HashSet<&RowId>) -> bool {
@@ -260,7 +257,9 @@ impl History {
             pushes.iter().flat_map(|push| push.commits.iter().map(|c| (c.clone(), push.token_id)));
         let (commits, token_ids): (Vec<_>, Vec<_>) = commits.unzip();
         let policy = match pushes {
-            [push] if push.claim_guard.is_none() && !push.is_large() => push.policy.as_ref(),
+            [push] if push.claim_guard.is_none() && push.count_rows() <= MAX_RESOLVED_ROW_COUNT => {
+                push.policy.as_ref()
+            }
             _ => None,
         };
         let request = MergeRequest {
@@ -274,24 +273,12 @@ impl History {
             checks_late_commits: true,
             ..MergeRequest::default()
         };
-        let mut history = self.with_max_check_cost((!is_expensive).then_some(EXPENSIVE_CHECK_COST));
-        if !is_expensive && pushes.iter().any(|push| push.is_late(branch)) {
-            let context = self.get_context().clone().with_work_limit(EXPENSIVE_MIGRATION_WORK);
-            history = history.with_context(context);
-        }
-        let merge = |request| match history.merge(branch, index, request) {
-            _ if history.get_context().is_work_limit_exceeded() => {
-                Err(HistoryError::ExpensiveCheck)
-            }
-            result => result,
-        };
+        let history = self.with_max_check_cost((!is_expensive).then_some(EXPENSIVE_CHECK_COST));
+        let merge = |request| history.merge(branch, index, request);
         let outcome = merge(request)?;
         if let (MergeOutcome::Conflicted(conflicted), Some(policy)) = (&outcome, policy) {
             let request = MergeRequest { prepared: None, ..request };
             match history.resolve_plain_conflicts(branch, index, request, conflicted, policy) {
-                _ if history.get_context().is_work_limit_exceeded() => {
-                    return Err(HistoryError::ExpensiveCheck);
-                }
                 Ok(Some(merged)) => return Ok(MergeOutcome::Merged(merged)),
                 Err(error @ HistoryError::ExpensiveCheck) => return Err(error),
                 // The clone resolves the conflicts, and reports the error if it has the same one.
@@ -306,51 +293,6 @@ impl History {
             return merge(request);
         }
         Ok(outcome)
-    }
-
-    /// Returns whether merging `push` would delay other pushes, so that it should be prepared.
-    pub fn is_expensive(&self, branch: &Branch, push: &Push) -> Result<bool> {
-        if push.is_large() {
-            return Ok(true);
-        }
-        let oldest = push.commits.iter().filter_map(Commit::get_oldest_written_version).min();
-        for &version in
-            branch.versions.keys().filter(|&&version| oldest.is_some_and(|v| v < version))
-        {
-            let is_recomputed = match self.find_current_run(branch, version)? {
-                Some((plan, _)) => plan.needs_recomputation(),
-                None => branch.get_run(version).is_some(),
-            };
-            if is_recomputed {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Merges `push` into an earlier state of a branch, so that [`History::merge_pushes`] only has
-    /// to account for the commits accepted since. The preparation is lost if a late commit or a bulk
-    /// commit is accepted in between. Returns the result instead if there is nothing to merge.
-    pub fn prepare_push(
-        &self,
-        branch: &Branch,
-        index: &WriteIndex,
-        push: &Push,
-        staged: Option<&Upgrade>,
-    ) -> Result<PreparedMerge, PushResult> {
-        match self.merge_members(branch, index, &[push], staged, 0, true) {
-            Ok(MergeOutcome::Merged(merged)) => Ok(PreparedMerge {
-                merged: *merged,
-                staged_file: staged.map(|staged| staged.file.clone()),
-            }),
-            Ok(MergeOutcome::Unchanged) => {
-                Err(PushResult::Accepted { entry_index: branch.tip.index })
-            }
-            Ok(MergeOutcome::Conflicted(result)) => {
-                Err(PushResult::from_conflicts(result.conflicts))
-            }
-            Err(error) => Err(PushResult::Failed(error)),
-        }
     }
 }
 

@@ -25,7 +25,7 @@ use crate::machine::{Checkpointer, Machine, ProposalApplier};
 use crate::metrics::Metrics;
 use crate::monitoring::MonitoringServer;
 use crate::peer_service::PeerService;
-use crate::pipeline::{JobQueue, Pipeline, PushMerger, RoundRunner};
+use crate::pipeline::{JobQueue, MAX_PENDING_ROUND_COUNT, Pipeline, PushMerger, RoundRunner};
 use crate::push::{Preparer, PushScheduler};
 use crate::relay::{RelayTarget, follow_relayed_pushes};
 use crate::roots::{RootBuilder, RootRetainer};
@@ -68,7 +68,7 @@ pub(crate) struct Components {
 }
 
 impl Components {
-    /// Opens the store. The queue is the argument of [`Self::create_round_runner`].
+    /// Opens the store. The queue is the argument of [`RoundRunner::run_rounds`].
     pub fn open(config: &Config) -> Result<(Self, JobQueue)> {
         let initial_token_hash = config.initial_token_hash.parse().map_err(|_| {
             let message = "initial_token_hash is not 64 hexadecimal digits";
@@ -194,8 +194,8 @@ impl Components {
         })
     }
 
-    pub fn create_round_runner(&self, queue: JobQueue) -> RoundRunner {
-        RoundRunner {
+    pub fn create_round_runner(&self) -> Arc<RoundRunner> {
+        let runner = Arc::new(RoundRunner {
             cluster: self.cluster.clone(),
             storage: self.storage.clone(),
             states: self.states.clone(),
@@ -204,8 +204,10 @@ impl Components {
             runtime: Handle::current(),
             scripts: ScriptRunner::new(&self.storage.history).into(),
             merger: self.create_merger(),
-            queue,
-        }
+            round_permits: Arc::new(tokio::sync::Semaphore::new(MAX_PENDING_ROUND_COUNT)),
+        });
+        self.pipeline.set_runner(&runner);
+        runner
     }
 
     pub fn create_client_service(&self, config: &Config) -> ClientService {

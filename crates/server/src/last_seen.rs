@@ -13,6 +13,7 @@ use anabranch_base::ErrorCode;
 use anabranch_protocol::{
     BranchPath, CloneId, CloneIdentity, CloneRecord, MAX_FORMER_ID_COUNT, PushRefusal,
 };
+use anabranch_tree::WorkBudget;
 use parking_lot::Mutex;
 
 use crate::clock::get_wall_time;
@@ -20,7 +21,7 @@ use crate::cluster_handle::ClusterHandle;
 use crate::error::Result;
 use crate::peer::PeerRequest;
 use crate::pipeline::{Pipeline, Round};
-use crate::state::{Command, LastSeenUpdate, State};
+use crate::state::{Command, Database, LastSeenUpdate, State};
 use crate::state_store::StateStore;
 use crate::storage::Storage;
 use crate::task::run_blocking;
@@ -96,6 +97,14 @@ impl LastSeenTracker {
             return;
         }
         let clone = clone.id;
+        // Every sync comes here, and the record of a known clone is nearly always in memory.
+        let budget = Arc::new(WorkBudget::new(u64::MAX).without_disk_reads());
+        let nodes = self.storage.get_nodes().with_budget(&budget);
+        let is_known =
+            |it: &Arc<Database>| it.clones.is_new_clone(&nodes, &clone).is_ok_and(|it| !it);
+        if self.states.get_applied().databases.get(database).is_some_and(is_known) {
+            return;
+        }
         let is_new = || {
             let (state, database) = (self.states.get_applied(), database.to_owned());
             run_blocking(&self.storage, move |storage| {

@@ -50,6 +50,8 @@ pub(crate) struct Metrics {
     pub version_refused_pushes: Counter,
     /// The work that the pipeline has counted in its merges, also in discarded ones.
     pub merge_work: Counter,
+    /// The rounds that ran on the thread of their only push.
+    pub direct_rounds: Counter,
     pub deferred_pushes: Counter,
     pub prepared_pushes: Counter,
     pub long_preparations: Counter,
@@ -72,6 +74,8 @@ pub(crate) struct Metrics {
     pub last_scrub_size: Counter,
     pub push_duration: Histogram,
     pub merge_duration: Histogram,
+    pub rehearsal_duration: Histogram,
+    pub preparation_duration: Histogram,
     pub apply_duration: Histogram,
     pub checkpoint_duration: Histogram,
     pub garbage_collection_duration: Histogram,
@@ -135,6 +139,7 @@ impl Exposition {
                 &metrics.long_preparations,
             ),
             ("carried_chunks_total", "Chunks sent in Raft entries.", &metrics.carried_chunks),
+            ("direct_rounds_total", "Rounds on the thread of their push.", &metrics.direct_rounds),
             ("merge_syncs_total", "Disk syncs of the merge thread.", &metrics.pipeline_syncs),
             ("pulls_total", "Pulls served.", &metrics.pulls),
             ("unauthorized_total", "Refused tokens.", &metrics.unauthorized_requests),
@@ -152,6 +157,12 @@ impl Exposition {
         for (name, help, histogram) in [
             ("push_seconds", "Time from a push to its status.", &metrics.push_duration),
             ("merge_seconds", "Time to merge one batch.", &metrics.merge_duration),
+            ("rehearsal_seconds", "Time to rehearse a push.", &metrics.rehearsal_duration),
+            (
+                "preparation_seconds",
+                "Time of one pass of a preparation.",
+                &metrics.preparation_duration,
+            ),
             ("apply_seconds", "Time to replay one command.", &metrics.apply_duration),
             ("checkpoint_seconds", "Time to write a checkpoint.", &metrics.checkpoint_duration),
             ("gc_seconds", "Time to collect garbage.", &metrics.garbage_collection_duration),

@@ -54,9 +54,9 @@ impl RunningNode {
 
         let machine = Arc::new(components.create_machine());
         components.cluster.set_node(Some(Node::start(consensus_config, machine, &server)?));
-        let runner = components.create_round_runner(queue);
+        let runner = components.create_round_runner();
         let pipeline_thread = (std::thread::Builder::new().name("pipeline".into()))
-            .spawn(|| runner.run_rounds())
+            .spawn(|| runner.run_rounds(queue))
             .with_path("start a thread for", &config.data_directory)?;
         let limits = ServiceLimits {
             max_request_length: MAX_REQUEST_LENGTH,

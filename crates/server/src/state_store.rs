@@ -147,6 +147,14 @@ impl StateStore {
         HeadGuard { store: self, head }
     }
 
+    /// Locks the head of `leadership`, if that has made a proposal and no other thread holds the lock.
+    pub fn try_lock_used_head(&self, leadership: Leadership) -> Option<HeadGuard<'_>> {
+        let head = MutexGuard::try_map(self.head.try_lock()?, |head| {
+            head.as_mut().filter(|head| head.leadership == leadership && head.has_proposed)
+        });
+        Some(HeadGuard { store: self, head: head.ok()? })
+    }
+
     pub fn lock_applied(&self) -> ApplyGuard<'_> {
         ApplyGuard { store: self, proposed: self.proposed.lock(), _replaced: self.get_applied() }
     }

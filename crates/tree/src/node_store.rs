@@ -187,6 +187,17 @@ impl NodeStore {
         Ok(T::from_record(self.chunks.get_chunk(hash)?.payload())?)
     }
 
+    /// Returns whether this store has every node that `value` holds in memory, and `value` has no
+    /// deltas, so that its stored form can replace it.
+    pub fn has_written_trees(&self, value: &impl VisitTrees) -> bool {
+        let mut is_written = true;
+        value.visit_trees(&mut |tree| {
+            let root = tree.as_canonical().map(Tree::get_memory_root);
+            is_written &= root.is_some_and(|root| root.is_none_or(|root| self.is_written(root)));
+        });
+        is_written
+    }
+
     pub(crate) fn is_written(&self, node: &Node) -> bool {
         node.get_store_id() == self.id
     }

@@ -68,7 +68,8 @@ pub(super) fn validate_commit(
     history.require_deliverable(branch, commit)?;
     let earlier = &incoming[..incoming.partition_point(|it| it.0.position < stamp.position)];
     let oldest_unpulled_write = OnceLock::new();
-    let validator = Validator { history, branch, late_commits, earlier, stamp, oldest_unpulled_write };
+    let validator =
+        Validator { history, branch, late_commits, earlier, stamp, oldest_unpulled_write };
     validator.validate_changesets(commit).map_err(|rejection| match rejection {
         Rejection::Invalid(reason) => HistoryError::InvalidCommit { commit: commit.id(), reason },
         Rejection::Failed(error) => error,
@@ -328,7 +329,8 @@ impl Validator<'_> {
         let head = head.map_err(reject)?;
         // Each of a series of bulk commits differs more from the head, but little from the one before.
         let ancestors = self.earlier.iter().rev().filter(|it| self.stamp.descends_from(&it.0));
-        let changesets = ancestors.flat_map(|it| &it.1.changesets).filter(|it| it.version == version);
+        let changesets =
+            ancestors.flat_map(|it| &it.1.changesets).filter(|it| it.version == version);
         let earlier_rows = changesets.flat_map(|it| &it.tables).find_map(|writes| match writes {
             (id, TableWrites::Bulk(earlier)) if *id == table.id => Some(&earlier.after),
             _ => None,

@@ -70,6 +70,11 @@ impl History {
 }
 
 impl Preparation {
+    /// Returns the prepared merge, if all pushes merge.
+    pub fn into_ready(self) -> Option<PreparedMerge> {
+        if let Self::Ready(prepared) = self { Some(*prepared) } else { None }
+    }
+
     fn new(
         outcome: Result<MergeOutcome>,
         branch: &Branch,

@@ -85,6 +85,11 @@ impl WriteIndex {
         self.layers.iter().map(|layer| layer.get_size()).sum()
     }
 
+    /// Returns whether an entry has been added that the stored part lacks.
+    pub fn has_unflushed_entries(&self) -> bool {
+        !self.layers.is_empty()
+    }
+
     /// Returns the whole index as trees, which the caller persists. Some nodes are already written.
     pub fn flush(&self, nodes: &NodeStore) -> Result<StoredWriteIndex> {
         self.flush_with_partition_size(nodes, FULL_PARTITION_RECORD_COUNT)

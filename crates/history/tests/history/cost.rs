@@ -235,7 +235,8 @@ fn push_whose_merged_row_has_an_expensive_check_is_merged_only_after_a_preparati
         results[..],
         [PushResult::Failed(HistoryError::ExpensiveCheck), PushResult::Accepted { .. }]
     ));
-    pushes[0].prepared = Some(history.prepare_push(branch, &index, &pushes[0], None).unwrap());
+    pushes[0].prepared =
+        history.prepare_pushes((branch, &index), &pushes[..1], None, 0).into_ready();
     let results = history.merge_pushes(branch, &index, &pushes, None, 0).results;
     assert!(results.iter().all(|result| matches!(result, PushResult::Accepted { .. })));
 }

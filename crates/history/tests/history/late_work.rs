@@ -1,6 +1,11 @@
-//! The work that a merge of a late commit spends on the queries of a migration.
+//! The work of merging late commits and bulk commits.
 
-use anabranch_history::{HistoryError, LogTimeline, MergeOutcome, MergeRequest, Push, PushResult};
+use std::sync::Arc;
+
+use anabranch_history::{
+    Commit, CommitContent, LogTimeline, MergeOutcome, MergeRequest, Push, PushResult,
+};
+use anabranch_tree::WorkBudget;
 
 use crate::fixture::Database;
 
@@ -80,13 +85,19 @@ fn late_push_with_much_work_is_merged_only_after_a_preparation() {
     });
     let new = old.migrate(migration);
     let (Database { history, branch }, index) = (&new, new.build_write_index());
-    assert!(!history.is_expensive(branch, &pushes[0]).unwrap());
-    let results = history.merge_pushes(branch, &index, &pushes, None, 0).results;
-    assert!(matches!(
-        results[..],
-        [PushResult::Failed(HistoryError::ExpensiveCheck), PushResult::Accepted { .. }]
-    ));
-    pushes[0].prepared = Some(history.prepare_push(branch, &index, &pushes[0], None).unwrap());
+    let merge_with_budget = |pushes: &[Push]| {
+        let budget = Arc::new(WorkBudget::new(1 << 15));
+        let history = history.with_nodes(&history.get_nodes().with_budget(&budget));
+        let outcome = match pushes[0].prepared {
+            Some(_) => history.merge_prepared_pushes((branch, &index), pushes, None, 0),
+            None => history.merge_pushes(branch, &index, pushes, None, 0),
+        };
+        !budget.is_exceeded() && matches!(outcome.results[..], [PushResult::Accepted { .. }])
+    };
+    assert!(!merge_with_budget(&pushes[..1]) && merge_with_budget(&pushes[1..]));
+    pushes[0].prepared =
+        history.prepare_pushes((branch, &index), &pushes[..1], None, 0).into_ready();
+    assert!(merge_with_budget(&pushes[..1]));
     let merged = history.merge_pushes(branch, &index, &pushes, None, 0).branch;
     let expected = old.execute("UPDATE projects SET name = 'new' WHERE id <> 1").migrate(migration);
     let compute_root = |branch| history.get_head(branch).unwrap().get_root_hash().unwrap();
@@ -123,4 +134,66 @@ fn late_insert_of_an_identical_row_passes_a_rekey_and_a_move_with_linear_work() 
     let result =
         new.history.with_context(context).merge(&new.branch, &LogTimeline::default(), request);
     assert!(matches!(result, Ok(MergeOutcome::Merged(_))), "{:?}", result.err());
+}
+
+/// Returns the work of merging `commits` into `database`, whose result must equal `expected`.
+fn count_work(database: &Database, commits: &[Commit], expected: &Database) -> u64 {
+    let budget = Arc::new(WorkBudget::new(u64::MAX));
+    let history = database.history.with_nodes(&database.history.get_nodes().with_budget(&budget));
+    let request = MergeRequest { commits, checks_late_commits: true, ..MergeRequest::default() };
+    let outcome = history.merge(&database.branch, &database.build_write_index(), request);
+    let Ok(MergeOutcome::Merged(merged)) = outcome else { panic!("{outcome:?}") };
+    let compute_root = |branch| database.history.compute_root_hash(branch).unwrap();
+    assert_eq!(compute_root(&merged.branch), compute_root(&expected.branch));
+    budget.get_work()
+}
+
+fn format_series(count: u32) -> String {
+    format!(
+        "WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < {count})"
+    )
+}
+
+#[test]
+fn late_row_that_shifts_every_rank_has_linear_work() {
+    const RANKS: &str = "CREATE TABLE ranks (id INTEGER PRIMARY KEY, position INTEGER);
+        INSERT INTO ranks SELECT id, row_number() OVER (ORDER BY amount, id) FROM items";
+    const LATE: &str = "INSERT INTO items VALUES (0, -1)";
+    let [small, large] = [50_000, 200_000].map(|row_count| {
+        let old = Database::new("CREATE TABLE items (id INTEGER PRIMARY KEY, amount INTEGER)")
+            .execute(&format!(
+                "{} INSERT INTO items SELECT i, i * 7919 % 100003 FROM series",
+                format_series(row_count)
+            ));
+        count_work(&old.migrate(RANKS), &[old.commit(LATE)], &old.execute(LATE).migrate(RANKS))
+    });
+    assert!(large < 5 * small, "{small} and {large}");
+}
+
+#[test]
+fn series_of_bulk_commits_has_linear_work() {
+    let [short, long] = [4, 16].map(|commit_count| {
+        let mut start = Database::new("CREATE TABLE events (id INTEGER PRIMARY KEY, kind INTEGER)");
+        start.history = start.history.with_bulk_row_count(100);
+        let (mut author, mut commits) = (start.clone(), Vec::new());
+        for index in 0..commit_count {
+            let bulk = format!(
+                "{} INSERT INTO events SELECT i + {index} * 1000, 0 FROM series",
+                format_series(1000)
+            );
+            for sql in [bulk, format!("UPDATE events SET kind = 1 WHERE id = {}", index + 1)] {
+                author = author.execute(&sql);
+                let tip = author.branch.get_tip().index;
+                let mut entry = author.branch.get_entry(author.history.get_nodes(), tip).unwrap();
+                let content = CommitContent::clone(&entry.commits.remove(0).commit);
+                let parents = commits
+                    .last()
+                    .map_or(content.parents.clone(), |it: &Commit| vec![it.to_parent()]);
+                commits.push(Commit::new(CommitContent { parents, ..content }));
+            }
+        }
+        let concurrent = "INSERT INTO events VALUES (0, 2)";
+        count_work(&start.execute(concurrent), &commits, &author.execute(concurrent))
+    });
+    assert!(long < 5 * short, "{short} and {long}");
 }

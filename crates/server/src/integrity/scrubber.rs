@@ -85,7 +85,7 @@ impl Scrubber {
         // not changed since, there is no new one, and this writes the same objects again.
         let status = node.get_status();
         if status.applied_index == status.checkpoint_index {
-            drop(state.persist(storage.get_nodes(), &mut Vec::new()));
+            drop(state.persist(storage.get_nodes(), &mut Default::default()));
             disk.sync()?;
         } else if is_requested {
             node.request_checkpoint();

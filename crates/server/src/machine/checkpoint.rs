@@ -15,7 +15,7 @@ use crate::builds::Builds;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
 use crate::metrics::Metrics;
-use crate::state::{Manifest, State};
+use crate::state::{FlushedIndexes, Manifest, State};
 use crate::state_store::StateStore;
 use crate::storage::Storage;
 use crate::task::StopSignal;
@@ -42,16 +42,15 @@ impl Checkpointer {
 
     fn write_checkpoint(&self, state: &State, _guard: WriteGuard) -> Result<Bytes> {
         let start_time = Instant::now();
-        let mut flushed = Vec::new();
+        let mut flushed = FlushedIndexes::new();
         let persist = || state.persist(self.storage.get_nodes(), &mut flushed);
         let manifest = self.threads.install(persist)?;
-        self.storage.sync_chunks()?;
-        for (id, index) in &flushed {
-            self.states.amend_log(*id, &|log| {
-                log.index.adopt_flushed(index);
-                log.has_rebuilt_index = false;
-            });
+        // No checkpoint names the leader's staged runs, but their memory grows with every push too.
+        for run in self.states.list_live_states().1 {
+            self.threads.install(|| self.storage.persist_trees(&run))?;
         }
+        self.storage.sync_chunks()?;
+        self.states.amend_states(&|state| state.adopt_flushed(self.storage.get_nodes(), &flushed));
         if self.states.get_successor(state).is_ok() {
             *self.storage.checkpoint_root.lock() = Some(manifest.root);
         }

@@ -203,7 +203,14 @@ impl PushMerger {
             Some(_) => history.merge_prepared_pushes((branch, index), pushes, staged, time),
             None => history.merge_pushes(branch, index, pushes, staged, time),
         };
-        if pushes.len() >= POOLED_PUSH_COUNT { self.merge_threads.install(merge) } else { merge() }
+        // Outside a pool, a large catch-up would wait for the global one, which preparations fill.
+        let is_catch_up =
+            pushes[0].prepared.as_ref().is_some_and(|it| !it.is_current(branch, staged));
+        if is_catch_up || pushes.len() >= POOLED_PUSH_COUNT {
+            self.merge_threads.install(merge)
+        } else {
+            merge()
+        }
     }
 }
 

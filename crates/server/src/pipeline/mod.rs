@@ -16,6 +16,6 @@ pub(crate) use self::merge::PushMerger;
 pub(crate) use self::push::{
     PreparationBasis, PushOutcome, PushRequest, Rehearsal, convert_result, get_basis,
 };
-pub(crate) use self::queue::{JobQueue, Pipeline};
+pub(crate) use self::queue::{JobQueue, PendingResult, Pipeline};
 pub(crate) use self::round::{Reply, Round};
-pub(crate) use self::runner::RoundRunner;
+pub(crate) use self::runner::{MAX_PENDING_ROUND_COUNT, RoundRunner};

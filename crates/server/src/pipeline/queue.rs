@@ -1,15 +1,17 @@
 //! The queue of jobs, from the tasks that serve requests to the thread that runs rounds.
 
-use std::sync::{Arc, mpsc};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Duration;
 
-use anabranch_consensus::BusyPoller;
+use anabranch_consensus::{BusyPollGuard, BusyPoller};
 use anabranch_protocol::Failure;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::push::{PushJob, PushOutcome, PushRequest, Rehearsal};
 use super::round::{Reply, Round};
+use super::runner::RoundRunner;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
 use crate::scripts::{JobOutcome, ScriptJob};
@@ -25,6 +27,9 @@ const RESULT_TIMEOUT: Duration = Duration::from_secs(15);
 pub(crate) struct Pipeline {
     /// `None` ends the queue.
     jobs: mpsc::Sender<Option<Job>>,
+    /// The number of jobs that are in the queue, or in the round of the pipeline's thread.
+    queued_count: Arc<AtomicUsize>,
+    runner: OnceLock<Weak<RoundRunner>>,
     job_permits: Arc<Semaphore>,
     max_pending_count: usize,
     cluster: Arc<ClusterHandle>,
@@ -35,7 +40,20 @@ pub(crate) struct Pipeline {
 /// The receiving end of a [`Pipeline`].
 pub(crate) struct JobQueue {
     jobs: mpsc::Receiver<Option<Job>>,
+    queued_count: Arc<AtomicUsize>,
     is_stopped: bool,
+}
+
+/// The result of a job that the pipeline has.
+pub(crate) struct PendingResult<T> {
+    result: oneshot::Receiver<Result<T, Failure>>,
+    _polling: [Option<BusyPollGuard>; 2],
+}
+
+impl<T> PendingResult<T> {
+    pub async fn wait_for_result(self) -> Result<T> {
+        wait_for_result(self.result).await
+    }
 }
 
 pub(super) enum Job {
@@ -52,12 +70,20 @@ impl Pipeline {
         let (sender, receiver) = mpsc::channel();
         let pipeline = Self {
             jobs: sender,
+            queued_count: Arc::default(),
+            runner: OnceLock::new(),
             job_permits: Arc::new(Semaphore::new(max_pending_count)),
             max_pending_count,
             cluster,
             poller: BusyPoller::new(Handle::current()),
         };
-        (pipeline, JobQueue { jobs: receiver, is_stopped: false })
+        let queued_count = Arc::clone(&pipeline.queued_count);
+        (pipeline, JobQueue { jobs: receiver, queued_count, is_stopped: false })
+    }
+
+    /// Lets pushes run their rounds themselves, as long as `runner` exists.
+    pub fn set_runner(&self, runner: &Arc<RoundRunner>) {
+        self.runner.get_or_init(|| Arc::downgrade(runner));
     }
 
     /// Runs `change` on the speculative head, and returns its result once that is committed.
@@ -91,16 +117,23 @@ impl Pipeline {
         wait_for_result(result).await
     }
 
-    /// Merges `request` into the speculative head, and returns its outcome once that is committed.
-    /// `permit` is a result of [`Self::admit_job`].
-    pub async fn submit_push(
+    /// Has `request` merged into the speculative head, on this thread if the pipeline is idle. A decided
+    /// outcome is ready once that is committed. `permit` is a result of [`Self::admit_job`].
+    pub fn start_push(
         &self,
         request: PushRequest,
         rehearsal: Option<Rehearsal>,
         permit: OwnedSemaphorePermit,
-    ) -> Result<PushOutcome> {
-        let create_job = |reply| PushJob { request, rehearsal, reply, permit };
-        self.submit_polled_job(|reply| Job::Push(create_job(reply).into())).await
+    ) -> Result<PendingResult<PushOutcome>> {
+        // The threads that poll wake up during the merge.
+        let (reply, pending) = self.create_polled_result();
+        let mut job = Some(Box::new(PushJob { request, rehearsal, reply, permit }));
+        if self.queued_count.load(Ordering::Relaxed) == 0
+            && let Some(runner) = self.runner.get().and_then(Weak::upgrade)
+        {
+            job = job.and_then(|job| runner.try_run_round(job));
+        }
+        job.map_or(Ok(()), |job| self.queue_job(Job::Push(job))).map(|()| pending)
     }
 
     /// Runs the result of `create_job` in one round, and returns its outcome once that is committed.
@@ -108,15 +141,15 @@ impl Pipeline {
         &self,
         create_job: impl FnOnce(Reply<JobOutcome>) -> ScriptJob,
     ) -> Result<JobOutcome> {
-        self.submit_polled_job(|reply| Job::Scripts(create_job(reply).into())).await
+        let (reply, pending) = self.create_polled_result();
+        self.queue_job(Job::Scripts(create_job(reply).into()))?;
+        pending.wait_for_result().await
     }
 
-    async fn submit_polled_job<T>(&self, create_job: impl FnOnce(Reply<T>) -> Job) -> Result<T> {
+    fn create_polled_result<T>(&self) -> (Reply<T>, PendingResult<T>) {
         let (reply, result) = oneshot::channel();
-        self.queue_job(create_job(reply))?;
-        let _raft_polling = self.cluster.get_node().ok().and_then(|node| node.start_polling());
-        let _service_polling = self.poller.start_polling();
-        wait_for_result(result).await
+        let raft_polling = self.cluster.get_node().ok().and_then(|node| node.start_polling());
+        (reply, PendingResult { result, _polling: [raft_polling, self.poller.start_polling()] })
     }
 
     /// Reserves a slot of the queue, or fails with `overloaded`.
@@ -127,6 +160,7 @@ impl Pipeline {
     }
 
     fn queue_job(&self, job: Job) -> Result<()> {
+        self.queued_count.fetch_add(1, Ordering::Relaxed);
         let result = self.jobs.send(Some(job));
         result.map_err(|_| ServerError::create_unavailable("the node is stopping"))
     }
@@ -137,11 +171,17 @@ impl Pipeline {
 
     /// Ends the queue after the jobs that are already in it.
     pub fn stop(&self) {
+        // This job never finishes, so no later push runs a round itself.
+        self.queued_count.fetch_add(1, Ordering::Relaxed);
         drop(self.jobs.send(None));
     }
 }
 
 impl JobQueue {
+    pub(super) fn finish_jobs(&self, job_count: usize) {
+        self.queued_count.fetch_sub(job_count, Ordering::Relaxed);
+    }
+
     /// Waits for one job and returns it with those behind it, or `None` at the end of the queue.
     pub(super) fn take_jobs(&mut self) -> Option<Vec<Job>> {
         if self.is_stopped {

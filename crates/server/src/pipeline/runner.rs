@@ -1,4 +1,7 @@
-//! The thread that runs rounds and proposes them.
+//! Runs rounds and proposes them.
+//!
+//! The pipeline's thread does, except that a push which finds the pipeline idle runs its round on its
+//! own thread. Waking a thread of an idle virtual machine takes longer than a merge.
 
 use std::sync::Arc;
 
@@ -11,6 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::merge::PushMerger;
+use super::push::PushJob;
 use super::queue::{Job, JobQueue};
 use super::round::Round;
 use crate::builds::Builds;
@@ -23,12 +27,13 @@ use crate::upgrade::stage_built_upgrades;
 
 /// The most uncommitted rounds. Jobs that arrive beyond it join the next round, which makes fewer
 /// and larger entries under load.
-const MAX_PENDING_ROUND_COUNT: usize = 3;
+pub(crate) const MAX_PENDING_ROUND_COUNT: usize = 8;
 /// A longer proposal, and the state that it replaces, are freed where no heartbeat or round waits.
 const LARGE_PROPOSAL_LENGTH: usize = 32 << 10;
 
 pub(crate) struct RoundRunner {
-    pub queue: JobQueue,
+    /// Has [`MAX_PENDING_ROUND_COUNT`] permits.
+    pub round_permits: Arc<Semaphore>,
     pub merger: Arc<PushMerger>,
     pub scripts: Mutex<ScriptRunner>,
     pub cluster: Arc<ClusterHandle>,
@@ -41,29 +46,51 @@ pub(crate) struct RoundRunner {
 
 impl RoundRunner {
     /// Runs rounds on the calling thread until the queue ends.
-    pub fn run_rounds(mut self) {
-        let round_permits = Arc::new(Semaphore::new(MAX_PENDING_ROUND_COUNT));
-        while let Ok(permit) = self.runtime.block_on(Arc::clone(&round_permits).acquire_owned())
-            && let Some(jobs) = self.queue.take_jobs()
+    pub fn run_rounds(self: Arc<Self>, mut queue: JobQueue) {
+        let acquire_permit = || Arc::clone(&self.round_permits).acquire_owned();
+        while let Ok(permit) = self.runtime.block_on(acquire_permit())
+            && let Some(jobs) = queue.take_jobs()
         {
+            let job_count = jobs.len();
             match (self.cluster.get_node(), self.cluster.get_leadership()) {
-                (Ok(node), Ok(leadership)) => self.run_round(&node, leadership, jobs, permit),
+                (Ok(node), Ok(leadership)) => self.run_round(
+                    &node,
+                    leadership,
+                    self.states.lock_head(leadership),
+                    jobs,
+                    permit,
+                ),
                 (Err(error), _) | (_, Err(error)) => {
                     let failure = Failure::from(error);
                     jobs.into_iter().for_each(|job| job.send_failure(&failure));
                 }
             }
+            queue.finish_jobs(job_count);
         }
+    }
+
+    /// Runs a round of `push` alone on the calling thread. Returns `push` if that would have to wait,
+    /// or would be the first round of a leadership, which has no budget.
+    pub(super) fn try_run_round(&self, push: Box<PushJob>) -> Option<Box<PushJob>> {
+        if let (Ok(node), Ok(leadership)) = (self.cluster.get_node(), self.cluster.get_leadership())
+            && let Ok(permit) = Arc::clone(&self.round_permits).try_acquire_owned()
+            && let Some(head) = self.states.try_lock_used_head(leadership)
+        {
+            self.merger.metrics.direct_rounds.add(1);
+            self.run_round(&node, leadership, head, vec![Job::Push(push)], permit);
+            return None;
+        }
+        Some(push)
     }
 
     fn run_round(
         &self,
         node: &Node,
         leadership: Leadership,
+        head: HeadGuard,
         jobs: Vec<Job>,
         permit: OwnedSemaphorePermit,
     ) {
-        let head = self.states.lock_head(leadership);
         let (history, (state, staged)) = (&self.storage.history, head.copy_head());
         let (commands, completions) = Default::default();
         let mut round = Round { history, state, staged, commands, completions };

@@ -12,6 +12,7 @@ mod queues;
 mod rehearsal;
 mod throttle;
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use anabranch_protocol::{PushStatus, ScriptStatus};
@@ -25,6 +26,8 @@ use crate::pipeline::{PushOutcome, PushRequest};
 use crate::scripts::{ScriptCall, process_scripts};
 use crate::state::{BranchLog, State};
 
+/// A push with more rows would nearly always exceed the budget of the pipeline.
+const MAX_PIPELINE_ROW_COUNT: usize = 64;
 /// A push that the pipeline defers after this many rehearsals is prepared.
 const MAX_REHEARSAL_COUNT: usize = 2;
 
@@ -49,7 +52,7 @@ impl PushScheduler {
     /// Returns the status of a push, once the head that it rests on is committed. `state` is any
     /// committed state.
     pub async fn process_push(&self, state: &State, request: PushRequest) -> Result<PushStatus> {
-        let Preparer { cluster, storage, backlog, pipeline, .. } = &*self.preparer;
+        let Preparer { cluster, backlog, pipeline, .. } = &*self.preparer;
         cluster.get_leadership()?;
         throttle_push(cluster, backlog, request.reservation.decoded_size).await?;
         backlog.require_free_memory()?;
@@ -60,7 +63,7 @@ impl PushScheduler {
             return Ok(PushStatus::VersionMismatch);
         }
         let is_late = request.push.is_late(&log.branch);
-        let outcome = match is_late || storage.history.is_expensive(&log.branch, &request.push)? {
+        let outcome = match is_late || request.push.count_rows() > MAX_PIPELINE_ROW_COUNT {
             true => PushOutcome::Deferred(request.into(), permit),
             false => self.merge_in_pipeline(log, request, permit).await?,
         };
@@ -76,27 +79,19 @@ impl PushScheduler {
     async fn merge_in_pipeline(
         &self,
         log: &BranchLog,
-        mut request: PushRequest,
-        mut permit: OwnedSemaphorePermit,
+        request: PushRequest,
+        permit: OwnedSemaphorePermit,
     ) -> Result<PushOutcome> {
-        let (mut rehearsal, mut rehearsal_count) = (None, 0);
-        loop {
-            let switch_lock = log.switch_lock.read().await;
-            (request, permit) =
-                match self.preparer.pipeline.submit_push(request, rehearsal, permit).await? {
-                    PushOutcome::Deferred(request, permit)
-                        if rehearsal_count < MAX_REHEARSAL_COUNT =>
-                    {
-                        (*request, permit)
-                    }
-                    outcome => return Ok(outcome),
-                };
-            drop(switch_lock);
-            (request, rehearsal) = self.preparer.rehearse_push(request).await?;
-            if rehearsal.is_none() {
-                return Ok(PushOutcome::Deferred(request.into(), permit));
-            }
-            rehearsal_count += 1;
+        let _switch_lock = log.switch_lock.read().await;
+        let pending = self.preparer.pipeline.start_push(request, None, permit)?;
+        let mut outcome = pending.wait_for_result().await?;
+        for _ in 0..MAX_REHEARSAL_COUNT {
+            let PushOutcome::Deferred(request, permit) = outcome else { break };
+            outcome = match self.preparer.rehearse_push(*request, permit).await? {
+                ControlFlow::Continue(pending) => pending.wait_for_result().await?,
+                ControlFlow::Break(deferred) => return Ok(deferred),
+            };
         }
+        Ok(outcome)
     }
 }

@@ -6,6 +6,7 @@
 //! excludes more of its branch's pushes, until the pipeline finds the head unchanged.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_consensus::Leadership;
 use anabranch_history::{Commit, Preparation, Push};
@@ -278,8 +279,10 @@ impl Preparer {
             let _permit = limit.acquire().await;
             let (input, state) = (std::mem::take(group), Arc::clone(state));
             let prepare = move |it: &Self| Ok((it.prepare_group(&input, &state)?, input));
-            let preparation;
+            let (preparation, start_time);
+            start_time = Instant::now();
             (preparation, *group) = run_blocking(self, prepare).await?;
+            self.merger.metrics.preparation_duration.record(start_time.elapsed());
             match preparation {
                 Some(preparation) => return Ok(preparation),
                 None => group.is_long = true,

@@ -1,30 +1,41 @@
 //! Merges a deferred push once on another thread, which may wait for the disk.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_history::{HistoryError, Preparation, PushResult};
 use anabranch_tree::WorkBudget;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::Preparer;
 use crate::clock::get_wall_time;
 use crate::error::Result;
-use crate::pipeline::{PushRequest, Rehearsal, get_basis};
+use crate::pipeline::{PendingResult, PushOutcome, PushRequest, Rehearsal, get_basis};
 use crate::task::{catch_panic, run_blocking};
 
 /// A push with more work than this, reads included, is too expensive for the pipeline.
 const MAX_REHEARSED_WORK: u64 = 6 << 10;
 
 impl Preparer {
-    /// Returns `request` with its rehearsal, or without one if it is expensive.
+    /// Returns `request` to the pipeline after a rehearsal, or to the caller if it is expensive.
     pub(super) async fn rehearse_push(
         self: &Arc<Self>,
         request: PushRequest,
-    ) -> Result<(PushRequest, Option<Rehearsal>)> {
-        let permit = Arc::clone(&self.limits.short).acquire_owned().await;
+        permit: OwnedSemaphorePermit,
+    ) -> Result<ControlFlow<PushOutcome, PendingResult<PushOutcome>>> {
+        let (start_time, thread_permit) =
+            (Instant::now(), self.limits.short.clone().acquire_owned().await);
         run_blocking(self, move |preparer| {
-            let _permit = permit;
             let rehearsal = catch_panic(|| preparer.run_rehearsal(&request))?;
-            Ok((request, rehearsal))
+            drop(thread_permit);
+            preparer.merger.metrics.rehearsal_duration.record(start_time.elapsed());
+            Ok(match rehearsal {
+                Some(_) => {
+                    ControlFlow::Continue(preparer.pipeline.start_push(request, rehearsal, permit)?)
+                }
+                None => ControlFlow::Break(PushOutcome::Deferred(request.into(), permit)),
+            })
         })
         .await
     }

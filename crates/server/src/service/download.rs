@@ -91,8 +91,9 @@ impl DownloadHandler {
     pub(super) fn lease_backup(&self, earlier: &State, database: &str) -> Result<BackupLease> {
         let _guard = self.storage.get_disk().begin_write()?;
         let state = self.states.get_successor(earlier)?;
-        let root =
-            state.get_database(database)?.persist(self.storage.get_nodes(), &mut Vec::new())?;
+        let root = state
+            .get_database(database)?
+            .persist(self.storage.get_nodes(), &mut Default::default())?;
         let purpose = LeasePurpose::Backup(state.get_database(database)?.id);
         let lease = self.storage.leases.grant(purpose, vec![root]);
         Ok(BackupLease {

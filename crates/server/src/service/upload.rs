@@ -80,7 +80,7 @@ impl UploadHandler {
         let load = move |storage: &Storage| {
             let database = Database::load_backup(storage.get_nodes(), &root, max_size)?;
             // Loading an older format writes a new index, which the command must not do again.
-            let current_root = database.persist(storage.get_nodes(), &mut Vec::new())?;
+            let current_root = database.persist(storage.get_nodes(), &mut Default::default())?;
             if current_root != root {
                 storage.sync_chunks()?;
             }

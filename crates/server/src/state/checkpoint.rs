@@ -1,6 +1,6 @@
 //! The stored form of the state: one object that refers to the object of each database.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use anabranch_base::{DecodeError, Record, decode};
@@ -11,7 +11,7 @@ use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::tokens::LegacyTokens;
-use super::{BranchLogId, ChangeLog, DatabaseReference, State, Tokens, Upgrades};
+use super::{BranchLog, BranchLogId, ChangeLog, DatabaseReference, State, Tokens, Upgrades};
 use crate::error::Result;
 
 /// What the consensus module stores for a checkpoint.
@@ -26,7 +26,7 @@ impl Record for Manifest {
 }
 
 /// The write indexes that a checkpoint has turned into trees.
-pub(crate) type FlushedIndexes = Vec<(BranchLogId, StoredWriteIndex)>;
+pub(crate) type FlushedIndexes = HashMap<BranchLogId, StoredWriteIndex>;
 
 #[derive(Serialize, Deserialize)]
 struct StoredState {
@@ -90,6 +90,24 @@ impl State {
         };
         let root = nodes.put_object(&stored, &references)?;
         Ok(Manifest { root })
+    }
+
+    /// Frees what [`Self::persist`] has written for this state or an earlier one. It copies only the
+    /// logs that have changed since their previous checkpoint, because pushes wait meanwhile.
+    pub fn adopt_flushed(&mut self, nodes: &NodeStore, flushed: &FlushedIndexes) {
+        let is_changed =
+            |log: &Arc<BranchLog>| log.has_rebuilt_index || log.index.has_unflushed_entries();
+        for database in
+            self.databases.values_mut().filter(|it| it.branches.values().any(is_changed))
+        {
+            for log in Arc::make_mut(database).branches.values_mut().filter(|it| is_changed(it)) {
+                let Some(index) = flushed.get(&log.id) else { continue };
+                let log = Arc::make_mut(log);
+                log.index.adopt_flushed(index);
+                log.has_rebuilt_index = false;
+                log.branch.release_written_nodes(nodes);
+            }
+        }
     }
 
     pub fn load(nodes: &NodeStore, manifest: &Manifest) -> Result<Self> {

@@ -198,7 +198,7 @@ impl Database {
         let mut branches = BTreeMap::new();
         for (name, log) in &self.branches {
             let index = log.index.flush(nodes)?;
-            flushed.push((log.id, index.clone()));
+            flushed.insert(log.id, index.clone());
             let (branch, resumption_indexes) = (log.branch.clone(), log.resumption_indexes.clone());
             let (id, requests) = (log.branch_id, log.requests.clone());
             let stored = StoredBranch { branch, index, resumption_indexes, id, requests };

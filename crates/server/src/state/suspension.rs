@@ -121,7 +121,7 @@ pub(crate) fn replay_command(
 
 /// A failure is transient, because this reads only write indexes, which are rebuilt if damaged.
 fn persist_database(nodes: &NodeStore, database: &Database) -> Result<DatabaseReference> {
-    let root = database.persist(nodes, &mut Vec::new());
+    let root = database.persist(nodes, &mut Default::default());
     let root = root.map_err(|error| ServerError::create_unavailable(error.to_string()))?;
     Ok(DatabaseReference::new(database.id, root))
 }

@@ -22,7 +22,7 @@ use crate::config::Config;
 use crate::error::{Result, ServerError};
 use crate::peer::CopyScope;
 use crate::roots::{RootKey, RootRegistry};
-use crate::state::{DatabaseReference, State};
+use crate::state::{DatabaseReference, FlushedIndexes, State};
 
 /// One merge may hold this fraction of `request_memory_mib` in rows. Five merges can run at once, and
 /// each also has its rows encoded in tree nodes.
@@ -147,12 +147,10 @@ impl Storage {
     /// Writes the data that `state` holds only in memory, without a sync, so that it can be freed.
     /// A failure is transient, because this reads only write indexes, which are rebuilt if damaged.
     pub fn spill_state(&self, state: &mut State) -> Result<()> {
-        let mut flushed = Vec::new();
+        let mut flushed = FlushedIndexes::new();
         let result = state.persist(self.get_nodes(), &mut flushed);
         result.map_err(|error| ServerError::create_unavailable(error.to_string()))?;
-        for (id, index) in &flushed {
-            state.amend_log(*id, &|log| log.index.adopt_flushed(index));
-        }
+        state.adopt_flushed(self.get_nodes(), &flushed);
         Ok(())
     }
 

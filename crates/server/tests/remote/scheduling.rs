@@ -36,7 +36,7 @@ fn create_main_path() -> BranchPath {
 }
 
 #[test]
-fn ordinary_push_stays_on_the_merge_thread() {
+fn ordinary_push_needs_no_preparation_and_no_other_thread() {
     let cluster = TestCluster::start(1);
     let mut clone = create_tracker(&cluster);
     clone.write(&format_bulk_insert(1, ROW_COUNT));
@@ -45,6 +45,9 @@ fn ordinary_push_stays_on_the_merge_thread() {
     });
     assert!((1..1000).contains(&work), "{work}");
     assert_eq!(read_metric(&cluster, 0, "prepared_pushes_total"), 1);
+    // A push finds the pipeline idle unless the record of its clone is being replicated.
+    (0..20).for_each(|id| drop(clone.write(&format!("DELETE FROM issues WHERE id = {id} + 1"))));
+    assert!(read_metric(&cluster, 0, "direct_rounds_total") >= 10);
 }
 
 #[test]

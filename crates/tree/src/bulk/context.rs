@@ -186,11 +186,6 @@ impl BulkContext {
         self.row_budget.as_ref().map_or(Ok(()), |budget| budget.add_work(row_count.into()))
     }
 
-    /// Returns whether the limit of [`Self::with_work_limit`] is exceeded.
-    pub fn is_work_limit_exceeded(&self) -> bool {
-        self.row_budget.as_ref().is_some_and(|budget| budget.is_exceeded())
-    }
-
     /// Fails unless the budget allows a stage of `task_count` tasks, which creates threads and files.
     pub(super) fn require_stage_work(&self, task_count: usize) -> Result<()> {
         self.nodes.require_work(task_count as u64 * self.records_per_task)

@@ -149,8 +149,13 @@ impl Remote {
         for push in pushes.iter_mut().filter(|_| random.random_bool(0.3)).collect::<Vec<_>>() {
             let earlier = &self.states[random.random_range(published..=first_index)];
             push.prepared = history
-                .prepare_push(&earlier.branch, &earlier.index, push, self.staged.as_ref())
-                .ok();
+                .prepare_pushes(
+                    (&earlier.branch, &earlier.index),
+                    std::slice::from_ref(push),
+                    self.staged.as_ref(),
+                    ENTRY_TIME,
+                )
+                .into_ready();
             checker.count_event(if push.prepared.is_some() {
                 "prepared push"
             } else {

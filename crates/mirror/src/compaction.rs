@@ -46,7 +46,7 @@ impl Mirrors {
         let compactor =
             Compactor::new(self.get_store(), self.get_catalog().get_reference_name(range));
         match self.get_store().history.get_context().get_priority() {
-            BulkPriority::Low => compactor.compact_in_background(),
+            BulkPriority::Low | BulkPriority::Idle => compactor.compact_in_background(),
             BulkPriority::Normal => compactor.compact(),
         }
     }

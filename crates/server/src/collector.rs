@@ -23,7 +23,8 @@ const SEGMENT_RELEASE_DELAY: Duration = Duration::from_secs(20);
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// How long checkpoints and leases keep the trees of a version that the state has released.
 const VERSION_RELEASE_DELAY: Duration = Duration::from_secs(150);
-const COLLECTION_BYTES_PER_SECOND: u64 = 200 << 20;
+/// It leaves a quarter of a cloud disk to the log and the checkpoints.
+const COLLECTION_BYTES_PER_SECOND: u64 = 90 << 20;
 
 pub(crate) struct GarbageCollector {
     pub cluster: Arc<ClusterHandle>,

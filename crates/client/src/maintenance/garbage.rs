@@ -12,8 +12,8 @@ use crate::storage::{
 };
 use crate::{Error, Result};
 
-/// The rate at which an automatic collection copies, which leaves the disk to syncs.
-const AUTOMATIC_BYTES_PER_SECOND: u64 = 100 << 20;
+/// The rate at which an automatic collection copies, which leaves a quarter of a cloud disk to syncs.
+const AUTOMATIC_BYTES_PER_SECOND: u64 = 90 << 20;
 /// How long an automatic collection waits for commands and fetch daemons to close removed segments.
 const AUTOMATIC_READER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A copy of a clone is whole if it reads at least this many bytes a second, after a start of this length.

@@ -216,7 +216,8 @@ impl Builder {
     fn run_migration(&mut self, plan: &Plan, input: &Branch) -> Result<MigrationRun> {
         let storage = &self.storage;
         let bulk = self.bulk.clone().with_checkpoints(&storage.get_disk());
-        let run = plan.run(&bulk, &storage.history.get_head(input)?)?;
+        let head = storage.history.get_head(input)?;
+        let run = storage.get_disk().run_live_write(|| plan.run(&bulk, &head))?;
         self.save_milestone(&Milestone::Built(run.clone()))?;
         bulk.clear_checkpoints()?;
         Ok(run)

@@ -8,6 +8,7 @@ mod mapping;
 mod nonblocking;
 mod os;
 mod pacing;
+mod rate_control;
 mod sharing;
 mod simulated;
 

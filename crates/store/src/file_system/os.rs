@@ -17,6 +17,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::pacing::Direction;
 use super::{
     BulkPriority, File, FileIdentity, FileMetadata, FileSystem, LockMode, Mapping, OpenMode,
     Permissions,
@@ -184,7 +185,7 @@ impl File for OsFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let priority = BulkPriority::get_current();
         if let Some(priority) = priority.filter(|_| !self.is_direct) {
-            priority.load_range(&self.file, offset..offset.saturating_add(buffer.len() as u64));
+            priority.prepare_read(&self.file, offset..offset.saturating_add(buffer.len() as u64));
         }
         let mut length = 0;
         while length < buffer.len() {
@@ -194,7 +195,7 @@ impl File for OsFile {
                 Some(priority) => {
                     let length = remainder.len().min(priority.get_max_transfer_length());
                     let read = || self.file.read_at(&mut remainder[..length], offset);
-                    priority.run_transfer(length, read)
+                    priority.run_transfer(Direction::Read, length, read)
                 }
             };
             match result {
@@ -212,13 +213,17 @@ impl File for OsFile {
             return self.file.write_all_at(bytes, offset);
         };
         for part in bytes.chunks(priority.get_max_transfer_length()) {
-            priority.run_transfer(part.len(), || self.file.write_all_at(part, offset))?;
+            let write = || self.file.write_all_at(part, offset);
+            priority.run_transfer(Direction::Write, part.len(), write)?;
             offset += part.len() as u64;
         }
         Ok(())
     }
 
     fn sync_data(&self) -> io::Result<()> {
+        if let Some(priority) = BulkPriority::get_throttled() {
+            priority.write_dirty_pages(&self.file, 0..self.file.metadata()?.len());
+        }
         record_wait(WaitCause::DiskSync, || self.file.sync_data())
     }
 
@@ -228,21 +233,14 @@ impl File for OsFile {
     }
 
     fn prefetch(&self, range: Range<u64>) {
-        super::pacing::start_read(&self.file, &range);
+        match BulkPriority::get_current().filter(|&priority| priority != BulkPriority::Normal) {
+            Some(priority) => priority.load_range(&self.file, range),
+            None => super::pacing::start_read(&self.file, &range),
+        }
     }
 
-    #[cfg(target_os = "linux")]
     fn start_writeback(&self, range: Range<u64>) {
-        let (offset, length) = (range.start as _, (range.end - range.start) as _);
-        // SAFETY: the descriptor is open, and the call takes no pointers.
-        unsafe {
-            libc::sync_file_range(
-                self.file.as_raw_fd(),
-                offset,
-                length,
-                libc::SYNC_FILE_RANGE_WRITE,
-            )
-        };
+        super::pacing::start_write(&self.file, &range);
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

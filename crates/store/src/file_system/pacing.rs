@@ -2,18 +2,21 @@
 //!
 //! A disk serves its queue in about the order of arrival, so a small `fdatasync` waits for the
 //! bytes in flight, whatever their rate. The bulk threads of a process therefore share a limit on
-//! those bytes. A thread's [`BulkPriority`] is its scheduling policy and nice value, which the
+//! those bytes, and below normal priority they also stay under a throttled disk's rate. A thread's [`BulkPriority`] is its scheduling policy and nice value, which the
 //! threads that it starts inherit. The measurements are in `journal/bulk-pacing.md`.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 
-pub(super) use self::platform::start_read;
+pub(super) use self::platform::{start_read, start_write};
+use super::rate_control::{MIN_REQUEST_BYTES, RateControl};
 
 /// A read that misses the page cache loads the aligned windows of this size that it touches. This
 /// replaces the kernel's readahead, which would queue megabytes for each thread.
@@ -25,6 +28,18 @@ const FREEING_COST_DIVISOR: u64 = 8;
 
 static QUEUE: AdmissionQueue = AdmissionQueue::new();
 
+/// Indexed by [`Direction`], because a disk may have separate quotas.
+static RATES: LazyLock<[Mutex<RateControl>; 2]> =
+    LazyLock::new(|| [(); 2].map(|()| Mutex::new(RateControl::new(Instant::now()))));
+
+thread_local!(static READS_RANDOMLY: Cell<bool> = const { Cell::new(false) });
+
+#[derive(Clone, Copy)]
+pub(super) enum Direction {
+    Read,
+    Write,
+}
+
 /// The share of the processors and of the disk that a bulk thread takes. It applies only on Linux.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum BulkPriority {
@@ -34,6 +49,9 @@ pub enum BulkPriority {
     /// A third of the share of other threads, and a short disk queue. With a smaller share, a
     /// migration on a busy host would starve.
     Low,
+    /// Only idle processors, and the disk queue of [`BulkPriority::Low`]. It is for work that nothing
+    /// waits for, because it starves on a busy host.
+    Idle,
 }
 
 impl BulkPriority {
@@ -55,8 +73,10 @@ impl BulkPriority {
     }
 
     /// Lowers the calling thread to this priority for the rest of its life. It must precede the
-    /// thread's first file operation.
+    /// thread's first file operation. Unlike those of [`Self::run_thread`], its reads are taken as
+    /// scattered, so they load nothing ahead.
     pub fn apply_to_current_thread(self) {
+        READS_RANDOMLY.set(true);
         platform::set_priority(self);
     }
 
@@ -69,7 +89,7 @@ impl BulkPriority {
     fn get_max_bytes_in_flight(self) -> usize {
         match self {
             Self::Normal => 64 << 20,
-            Self::Low => 2 << 20,
+            Self::Low | Self::Idle => 2 << 20,
         }
     }
 
@@ -78,10 +98,50 @@ impl BulkPriority {
         self.get_max_bytes_in_flight() / 2
     }
 
-    /// Calls `transfer` once `length` more bytes may be in flight.
-    pub(super) fn run_transfer<T>(self, length: usize, transfer: impl FnOnce() -> T) -> T {
+    /// Calls `transfer` once the rate allows it, and `length` more bytes may be in flight.
+    pub(super) fn run_transfer<T>(
+        self,
+        direction: Direction,
+        length: usize,
+        transfer: impl FnOnce() -> T,
+    ) -> T {
+        if self == Self::Normal {
+            return self.run_admitted(length, transfer);
+        }
+        let rate = &RATES[direction as usize];
+        let delay = rate.lock().reserve_transfer(length, Instant::now());
+        std::thread::sleep(delay);
+        self.run_admitted(length, || {
+            let (start, result) = (Instant::now(), transfer());
+            rate.lock().record_transfer(length, start, Instant::now());
+            result
+        })
+    }
+
+    fn run_admitted<T>(self, length: usize, run: impl FnOnce() -> T) -> T {
         let _permit = QUEUE.acquire_permit(length, self.get_max_bytes_in_flight());
-        transfer()
+        run()
+    }
+
+    /// Returns the priority of the calling thread if the rate of its writes is limited.
+    pub(super) fn get_throttled() -> Option<Self> {
+        let is_limited = || RATES[Direction::Write as usize].lock().is_limited();
+        Self::get_current().filter(|&priority| priority != Self::Normal && is_limited())
+    }
+
+    /// Sends the dirty pages of `range` to the disk in paced parts. A sync would send them in one burst.
+    pub(super) fn write_dirty_pages(self, file: &File, range: Range<u64>) {
+        let Some(counts) = platform::count_pages(file, &range) else { return };
+        // Scattered pages take a request each.
+        let length = range.end - range.start;
+        let cost = length.min(counts.dirty_count * MIN_REQUEST_BYTES as u64) as usize;
+        if cost > self.get_max_transfer_length() {
+            let middle = range.start + (length / 2).next_multiple_of(READ_WINDOW_SIZE);
+            self.write_dirty_pages(file, range.start..middle);
+            self.write_dirty_pages(file, middle..range.end);
+        } else if cost > 0 {
+            self.run_transfer(Direction::Write, cost, || platform::start_write(file, &range));
+        }
     }
 
     /// Calls `free`, which frees the bytes that `get_length` returns. A bulk thread paces it.
@@ -89,26 +149,53 @@ impl BulkPriority {
         let Some(priority) = Self::get_current() else { return free() };
         match (get_length() / FREEING_COST_DIVISOR).min(u32::MAX.into()) {
             0 => free(),
-            length => priority.run_transfer(length as usize, free),
+            length => priority.run_admitted(length as usize, free),
         }
     }
 
-    /// Brings `range` into the page cache in paced transfers. Errors are left to the actual read.
+    /// Prepares a read of `range` through the page cache. Errors are left to the actual read.
+    pub(super) fn prepare_read(self, file: &File, range: Range<u64>) {
+        if !READS_RANDOMLY.get() || range.end - range.start >= READ_WINDOW_SIZE {
+            self.load_range(file, range);
+        } else if !range.is_empty() && is_cached(file, &range) == Some(false) {
+            self.run_transfer(Direction::Read, (range.end - range.start) as usize, || {
+                platform::start_read(file, &range);
+                let _ = file.read_at(&mut [0], range.start);
+            });
+        }
+    }
+
+    /// Brings the windows that `range` touches into the page cache, in paced transfers.
     pub(super) fn load_range(self, file: &File, range: Range<u64>) {
         for window_index in range.start / READ_WINDOW_SIZE..range.end.div_ceil(READ_WINDOW_SIZE) {
             let window = window_index * READ_WINDOW_SIZE..(window_index + 1) * READ_WINDOW_SIZE;
             let part = range.start.max(window.start)..range.end.min(window.end);
-            match platform::is_cached(file, &part) {
+            match is_cached(file, &part) {
                 Some(true) => {}
-                Some(false) => self.run_transfer(READ_WINDOW_SIZE as usize, || {
-                    platform::start_read(file, &window);
-                    let _ = file.read_at(&mut [0], part.start);
-                }),
+                Some(false) => {
+                    self.run_transfer(Direction::Read, READ_WINDOW_SIZE as usize, || {
+                        platform::start_read(file, &window);
+                        let _ = file.read_at(&mut [0], part.start);
+                    })
+                }
                 // Waiting for a permit would also delay every read of cached data.
                 None => platform::start_read(file, &window),
             }
         }
     }
+}
+
+/// The pages of a range of a file.
+struct PageCounts {
+    total_count: u64,
+    /// Those that are cached or being read.
+    cached_count: u64,
+    dirty_count: u64,
+}
+
+/// Returns whether all of `range` is cached or being read, or `None` if the kernel does not tell.
+fn is_cached(file: &File, range: &Range<u64>) -> Option<bool> {
+    platform::count_pages(file, range).map(|counts| counts.cached_count >= counts.total_count)
 }
 
 /// Admits transfers in the order of their arrival, so that short ones do not starve long ones.
@@ -164,7 +251,7 @@ impl Drop for Permit<'_> {
 mod platform {
     use std::os::fd::AsRawFd;
 
-    use super::{BulkPriority, File, Range};
+    use super::{BulkPriority, File, PageCounts, Range};
 
     /// The number of `cachestat` (Linux 6.5), which the `libc` crate lacks on most targets.
     const SYS_CACHESTAT: libc::c_long = 451;
@@ -180,15 +267,19 @@ mod platform {
         // SAFETY: the call takes no pointers. Unlike musl's wrapper, it acts on the calling thread.
         match unsafe { libc::syscall(libc::SYS_sched_getscheduler, 0) } as libc::c_int {
             libc::SCHED_BATCH if read_nice_value() < LOW_NICE_VALUE => Some(BulkPriority::Normal),
-            libc::SCHED_BATCH | libc::SCHED_IDLE => Some(BulkPriority::Low),
+            libc::SCHED_BATCH => Some(BulkPriority::Low),
+            libc::SCHED_IDLE => Some(BulkPriority::Idle),
             _ => None,
         }
     }
 
-    /// Never raises the priority. A batch thread does not preempt others when it wakes.
+    /// Never raises the priority. A batch thread does not preempt others when it wakes, and any
+    /// other thread preempts an idle one at once.
     pub fn set_priority(priority: BulkPriority) {
-        if read_priority().is_none() {
-            let (policy, parameter) = (libc::SCHED_BATCH, 0 as libc::c_int);
+        if read_priority().is_none() || priority == BulkPriority::Idle {
+            let is_idle = priority == BulkPriority::Idle;
+            let policy = if is_idle { libc::SCHED_IDLE } else { libc::SCHED_BATCH };
+            let parameter = 0 as libc::c_int;
             // SAFETY: the kernel's `sched_param` is one integer, which the call only reads.
             unsafe { libc::syscall(libc::SYS_sched_setscheduler, 0, policy, &raw const parameter) };
         }
@@ -198,8 +289,7 @@ mod platform {
         }
     }
 
-    /// Returns whether all of `range` is cached or being read, or `None` if the kernel does not tell.
-    pub fn is_cached(file: &File, range: &Range<u64>) -> Option<bool> {
+    pub fn count_pages(file: &File, range: &Range<u64>) -> Option<PageCounts> {
         let (request, mut counts) = ([range.start, range.end - range.start], [0_u64; 5]);
         // SAFETY: the arrays have the layouts of `cachestat_range` and `cachestat`, and `sysconf`
         // takes no pointers.
@@ -208,7 +298,18 @@ mod platform {
             let status = libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), request, counts, 0);
             (status, libc::sysconf(libc::_SC_PAGESIZE) as u64)
         };
-        (status == 0).then(|| counts[0] >= range.end.div_ceil(page_size) - range.start / page_size)
+        let total_count = range.end.div_ceil(page_size) - range.start / page_size;
+        let [cached_count, dirty_count, ..] = counts;
+        (status == 0).then_some(PageCounts { total_count, cached_count, dirty_count })
+    }
+
+    /// It does not wait, because that would take the report of a failed write from the next sync.
+    pub fn start_write(file: &File, range: &Range<u64>) {
+        let (offset, length) = (range.start as _, (range.end - range.start) as _);
+        // SAFETY: the descriptor is open, and the call takes no pointers.
+        unsafe {
+            libc::sync_file_range(file.as_raw_fd(), offset, length, libc::SYNC_FILE_RANGE_WRITE)
+        };
     }
 
     pub fn start_read(file: &File, range: &Range<u64>) {
@@ -221,7 +322,7 @@ mod platform {
 
 #[cfg(not(target_os = "linux"))]
 mod platform {
-    use super::{BulkPriority, File, Range};
+    use super::{BulkPriority, File, PageCounts, Range};
 
     pub fn read_priority() -> Option<BulkPriority> {
         None
@@ -229,9 +330,11 @@ mod platform {
 
     pub fn set_priority(_: BulkPriority) {}
 
-    pub fn is_cached(_: &File, _: &Range<u64>) -> Option<bool> {
+    pub fn count_pages(_: &File, _: &Range<u64>) -> Option<PageCounts> {
         None
     }
+
+    pub fn start_write(_: &File, _: &Range<u64>) {}
 
     pub fn start_read(_: &File, _: &Range<u64>) {}
 }

@@ -107,6 +107,7 @@ impl DiskStore {
                 report.removed_segment_count += copied.len();
                 for victim in copied.drain(..) {
                     self.remove_file(&victim.segment.path)?;
+                    report.removed_bytes += victim.total_bytes;
                     removed.push(victim.segment.clone());
                 }
                 drop(inventory_lock);

@@ -22,12 +22,15 @@ use super::control::{COLLECTOR_LOCK, Threshold};
 use super::lease::{DEFAULT_LEASE_TIMEOUT, LeaseCollector};
 use super::segment::{Segment, SegmentState};
 use super::{DiskStore, Usage};
-use crate::{ChunkHash, ChunkStore, IoResultExt, Lock, LockMode, Result, StoreError};
+use crate::{BulkPriority, ChunkHash, ChunkStore, IoResultExt, Lock, LockMode, Result, StoreError};
 
 /// The growth below which no collection is due, however small the store is.
 const MIN_GARBAGE_BYTES: u64 = 4 << 20;
 /// The number of new segments that makes a collection due, since each costs lookups a probe.
 const MAX_NEW_SEGMENTS: u64 = 32;
+
+/// The polled lock of [`DiskStore::run_live_write`].
+const LIVE_WRITE_LOCK: &str = "live-write";
 
 /// The size of the collector's sequential reads. The kernel's readahead would queue megabytes, for
 /// which the reads and syncs of other processes would wait.
@@ -70,7 +73,8 @@ pub struct GcOptions<'a> {
     /// How long to wait for other views to close the removed segments, so that none of them has to
     /// free their space.
     pub reader_timeout: Duration,
-    /// Limits the rate of copying and freeing, to leave disk bandwidth to other processes.
+    /// Limits the rate of copying and freeing, to leave disk bandwidth to other processes. The
+    /// collection then also runs with [`BulkPriority::Low`].
     pub max_bytes_per_second: Option<u64>,
     /// Stops the collection with [`StoreError::Cancelled`] once it returns true.
     pub is_cancelled: Option<&'a (dyn Fn() -> bool + Sync)>,
@@ -132,6 +136,8 @@ pub struct GcReport {
     pub live_chunk_count: u64,
     /// The volume of live records that moved to new segments.
     pub copied_bytes: u64,
+    /// The size of the removed segments.
+    pub removed_bytes: u64,
     /// The number of segments removed.
     pub removed_segment_count: usize,
     /// The number of dead pins and ended leases removed.
@@ -154,7 +160,32 @@ impl DiskStore {
                 > threshold.segment_count.saturating_add(MAX_NEW_SEGMENTS)
             || growth > MIN_GARBAGE_BYTES.max(usage.total_bytes / MIN_GROWTH_DIVISOR)
                 && is_short_of_space();
-        Ok(is_due && !self.is_collecting_garbage()?)
+        Ok(is_due
+            && !self.is_collecting_garbage()?
+            && !self.is_polled_lock_held(LIVE_WRITE_LOCK)?)
+    }
+
+    /// Calls `write`, whose chunks stay reachable and replace none. No collection is due meanwhile,
+    /// and afterwards the store counts as if the last collection had found them.
+    pub fn run_live_write<T>(&self, write: impl FnOnce() -> T) -> T {
+        // After an error here, a collection only runs sooner.
+        let (lock, before) = (self.try_polled_lock(LIVE_WRITE_LOCK), self.get_usage());
+        let result = write();
+        if let (Ok(Some(_lock)), Ok(before)) = (lock, before) {
+            self.raise_threshold(before).ok();
+        }
+        result
+    }
+
+    fn raise_threshold(&self, before: Usage) -> Result<()> {
+        let (old, usage) = (self.shared.control.read_threshold()?, self.get_usage()?);
+        let growth = usage.total_bytes.saturating_sub(before.total_bytes);
+        let new_segment_count = usage.segment_count.saturating_sub(before.segment_count) as u64;
+        self.shared.control.write_threshold(Threshold {
+            byte_count: old.byte_count.saturating_add(growth + growth / 2),
+            segment_count: old.segment_count.saturating_add(new_segment_count),
+            base_byte_count: old.base_byte_count.saturating_add(growth),
+        })
     }
 
     /// Returns whether any process or thread is running a collection.
@@ -175,6 +206,16 @@ impl DiskStore {
     ///
     /// [`StoreError::Busy`] if another collection or a write guard outlasts its timeout.
     pub fn collect_garbage(&self, options: &GcOptions<'_>) -> Result<GcReport> {
+        if options.max_bytes_per_second.is_none() {
+            return self.collect_on_current_thread(options);
+        }
+        BulkPriority::Low.run_thread(|| {
+            BulkPriority::Low.apply_to_current_thread();
+            self.collect_on_current_thread(options)
+        })
+    }
+
+    fn collect_on_current_thread(&self, options: &GcOptions<'_>) -> Result<GcReport> {
         // A view of its own, so that the caller's does not keep removed segments open.
         let (store, mut removed) = (self.reopen()?, Vec::new());
         if options.dry_run {
@@ -182,11 +223,11 @@ impl DiskStore {
         }
         let _collector_lock = store.lock_collector(options.collector_timeout)?;
         // If this attempt fails or is killed, the next is due only after further growth.
-        let threshold = store.postpone_collection(0)?;
+        let threshold = store.postpone_collection(None)?;
         let result = store.run_collection(options, &mut removed).and_then(|report| {
             // A request during the collection may concern a root that it has kept.
             if store.shared.control.read_threshold()? == threshold {
-                store.postpone_collection(report.live_bytes)?;
+                store.postpone_collection(Some(&report))?;
             }
             Ok(report)
         });
@@ -222,9 +263,9 @@ impl DiskStore {
         let victims = compact::select_victims(&marks, &condemned, options.is_exhaustive);
         if options.dry_run {
             report.copied_bytes = victims.iter().map(|victim| victim.live_bytes).sum();
-            let removed_bytes: u64 = victims.iter().map(|victim| victim.total_bytes).sum();
+            report.removed_bytes = victims.iter().map(|victim| victim.total_bytes).sum();
             report.bytes_after =
-                (report.bytes_before + report.copied_bytes).saturating_sub(removed_bytes);
+                (report.bytes_before + report.copied_bytes).saturating_sub(report.removed_bytes);
             report.removed_segment_count = victims.len();
             report.removed_pin_count +=
                 self.list_pins()?.iter().filter(|pin| !pin.is_alive).count();
@@ -239,10 +280,15 @@ impl DiskStore {
         Ok(report)
     }
 
-    fn postpone_collection(&self, live_bytes: u64) -> Result<Threshold> {
+    fn postpone_collection(&self, report: Option<&GcReport>) -> Result<Threshold> {
         let Usage { total_bytes, segment_count } = self.get_usage()?;
+        // What others have written during the collection counts as growth.
+        let (live_bytes, kept_bytes) = report.map_or((0, total_bytes), |report| {
+            let kept_bytes = report.bytes_before + report.copied_bytes;
+            (report.live_bytes, total_bytes.min(kept_bytes.saturating_sub(report.removed_bytes)))
+        });
         let threshold = Threshold {
-            byte_count: (live_bytes + live_bytes / 2).max(total_bytes + total_bytes / 8),
+            byte_count: (live_bytes + live_bytes / 2).max(kept_bytes + kept_bytes / 8),
             segment_count: segment_count as u64,
             base_byte_count: total_bytes,
         };

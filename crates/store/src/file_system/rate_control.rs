@@ -1,0 +1,174 @@
+//! Keeps background transfers below the rate at which a disk is throttled.
+//!
+//! A cloud disk grants a quota of bytes and requests for each period. Once that is used up, every
+//! `fdatasync` waits for the next period, however few bytes are in flight. The quota is unknown, so
+//! it is measured whenever transfers stall. See `journal/bulk-pacing.md`.
+
+use std::time::{Duration, Instant};
+
+/// A transfer that takes this long has stalled.
+const MIN_STALL: Duration = Duration::from_millis(8);
+/// The least time over which a rate is measured. It spans several periods of a quota.
+const WINDOW: Duration = Duration::from_millis(500);
+/// The disk is saturated if this many stalls take this fraction of a window.
+const MIN_STALL_COUNT: u32 = 2;
+const MIN_STALLED_FRACTION: f64 = 0.1;
+/// The share of the measured rate that background transfers take.
+const RATE_SHARE: f64 = 0.8;
+/// While it probes for a higher rate, the limit grows by this factor in each window that has used it.
+const GROWTH_FACTOR: f64 = 1.2;
+/// The time until the next probe doubles whenever a probe has found the same rate. On a disk that
+/// only other processes delay, the rates differ, so the limit soon rises again.
+const MIN_HOLD_TIME: Duration = Duration::from_secs(1);
+const MAX_HOLD_TIME: Duration = Duration::from_secs(60);
+const MIN_BYTES_PER_SECOND: f64 = (24 << 20) as f64;
+/// A quota of requests ends as soon as one of bytes does if a request has about this length.
+pub(super) const MIN_REQUEST_BYTES: usize = 48 << 10;
+/// A transfer may make up for this much unused time, because a sleep always ends late.
+const MAX_CREDIT: Duration = Duration::from_millis(5);
+
+/// The limit of a process's background transfers in one direction.
+pub(super) struct RateControl {
+    /// In bytes a second. `None` until the disk has been saturated.
+    limit: Option<f64>,
+    /// The rate of the last saturated window.
+    capacity: f64,
+    next_start: Instant,
+    hold_time: Duration,
+    probe_time: Instant,
+    window: Window,
+}
+
+struct Window {
+    start: Instant,
+    byte_count: usize,
+    stall_count: u32,
+    stalled_time: Duration,
+    last_stall_end: Instant,
+}
+
+impl Window {
+    fn new(start: Instant) -> Self {
+        let stalled_time = Duration::ZERO;
+        Self { start, byte_count: 0, stall_count: 0, stalled_time, last_stall_end: start }
+    }
+}
+
+impl RateControl {
+    pub fn new(time: Instant) -> Self {
+        Self {
+            limit: None,
+            capacity: 0.0,
+            next_start: time,
+            hold_time: MIN_HOLD_TIME,
+            probe_time: time,
+            window: Window::new(time),
+        }
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    /// Returns how long a transfer of `length` bytes that is ready at `time` has to wait.
+    pub fn reserve_transfer(&mut self, length: usize, time: Instant) -> Duration {
+        let Some(limit) = self.limit else { return Duration::ZERO };
+        let start = self.next_start.max(time.checked_sub(MAX_CREDIT).unwrap_or(time));
+        self.next_start = start + Duration::from_secs_f64(get_cost(length) as f64 / limit);
+        start.saturating_duration_since(time)
+    }
+
+    /// Records a transfer of `length` bytes that the disk had from `start` to `end`.
+    pub fn record_transfer(&mut self, length: usize, start: Instant, end: Instant) {
+        let window = &mut self.window;
+        if start > window.start + 2 * WINDOW {
+            // A pause says nothing about the disk.
+            *window = Window::new(start);
+        }
+        window.byte_count += get_cost(length);
+        // Concurrent transfers share a stall.
+        let stall = end.saturating_duration_since(start.max(window.last_stall_end));
+        if stall >= MIN_STALL {
+            window.stall_count += 1;
+            (window.stalled_time, window.last_stall_end) = (window.stalled_time + stall, end);
+        }
+        let duration = end.saturating_duration_since(window.start);
+        if duration < WINDOW {
+            return;
+        }
+        let window = std::mem::replace(window, Window::new(end));
+        let rate = window.byte_count as f64 / duration.as_secs_f64();
+        if window.stall_count >= MIN_STALL_COUNT
+            && window.stalled_time >= duration.mul_f64(MIN_STALLED_FRACTION)
+        {
+            let is_confirmed =
+                (1.0 / GROWTH_FACTOR..GROWTH_FACTOR).contains(&(rate / self.capacity));
+            self.hold_time =
+                if is_confirmed { MAX_HOLD_TIME.min(self.hold_time * 4) } else { MIN_HOLD_TIME };
+            (self.capacity, self.probe_time) = (rate, end + self.hold_time);
+            self.limit = Some(MIN_BYTES_PER_SECOND.max(rate * RATE_SHARE));
+        } else if let Some(limit) = &mut self.limit
+            && end >= self.probe_time
+            && rate >= *limit * RATE_SHARE
+        {
+            *limit *= GROWTH_FACTOR;
+        }
+    }
+}
+
+fn get_cost(length: usize) -> usize {
+    length.max(MIN_REQUEST_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PERIOD: Duration = Duration::from_millis(100);
+    const DURATION: Duration = Duration::from_secs(300);
+
+    /// Simulates transfers of `length` bytes on a disk of 1 GB/s with the quota that `get_quota` returns
+    /// for each period. Returns the bytes a second, and the fraction of the time in which a small sync
+    /// would wait for more than 5 ms.
+    fn simulate_transfers(length: usize, get_quota: impl Fn(u32) -> usize) -> (f64, f64) {
+        let origin = Instant::now();
+        let (mut control, mut time) = (RateControl::new(origin), Duration::ZERO);
+        let (mut period, mut used_bytes, mut total_bytes) = (0, 0, 0);
+        let mut blocked_time = Duration::ZERO;
+        while time < DURATION {
+            time += control.reserve_transfer(length, origin + time);
+            let start = time;
+            if time >= PERIOD * (period + 1) {
+                (period, used_bytes) = (time.div_duration_f64(PERIOD) as u32, 0);
+            }
+            if used_bytes >= get_quota(period) {
+                (period, used_bytes, time) = (period + 1, 0, PERIOD * (period + 1));
+                blocked_time += (time - start).saturating_sub(Duration::from_millis(5));
+            }
+            (used_bytes, total_bytes) = (used_bytes + length, total_bytes + length);
+            time += Duration::from_nanos(length as u64);
+            control.record_transfer(length, origin + start, origin + time);
+        }
+        (total_bytes as f64 / time.as_secs_f64(), blocked_time.div_duration_f64(time))
+    }
+
+    #[test]
+    fn transfers_take_most_of_a_quota_and_rarely_exhaust_it() {
+        for (length, quota) in [(1 << 20, 13 << 20), (256 << 10, 5 << 20), (4096, 300 * 4096)] {
+            let (rate, blocked_fraction) = simulate_transfers(length, |_| quota);
+            let share = rate / (quota as f64 / PERIOD.as_secs_f64());
+            assert!(
+                share > 0.7 && blocked_fraction < 0.005,
+                "{length}: {share}, {blocked_fraction}"
+            );
+        }
+    }
+
+    #[test]
+    fn occasional_stalls_cost_little_throughput() {
+        let get_quota = |period| if period % 200 < 5 { 4 << 20 } else { usize::MAX };
+        let (rate, _) = simulate_transfers(1 << 20, get_quota);
+        assert!(rate > 0.4e9, "{rate}");
+        assert_eq!(simulate_transfers(1 << 20, |_| usize::MAX).1, 0.0);
+    }
+}

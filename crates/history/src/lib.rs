@@ -30,6 +30,7 @@ mod log;
 mod log_records;
 mod memory;
 mod merge;
+mod older_versions;
 mod omitted_write;
 mod operation;
 mod push;

@@ -271,7 +271,7 @@ impl History {
         Ok(())
     }
 
-    fn apply_row_effects(
+    pub(crate) fn apply_row_effects(
         &self,
         branch: &mut Branch,
         version: SchemaVersion,
@@ -396,7 +396,12 @@ impl History {
     }
 
     /// Every entry of a remote has a root hash. A clone's own entry may lack one.
-    fn verify_root(&self, branch: &Branch, entry: &Entry, effect: &VersionEffect) -> Result<()> {
+    pub(crate) fn verify_root(
+        &self,
+        branch: &Branch,
+        entry: &Entry,
+        effect: &VersionEffect,
+    ) -> Result<()> {
         let Some(expected) = effect.root_hash else { return Ok(()) };
         let actual =
             self.get_head_at(branch, effect.version)?.compute_root_hash(self.get_nodes())?;

@@ -152,7 +152,7 @@ impl Catalog {
         Mirror::read(&self.store, &self.get_reference_name(range))
     }
 
-    fn list_ranges(&self) -> Result<Vec<VersionRange>> {
+    pub(crate) fn list_ranges(&self) -> Result<Vec<VersionRange>> {
         let references = self.store.chunks.list_references(&self.prefix)?;
         Ok(references.iter().filter_map(|(name, _)| parse_range(name)).collect())
     }

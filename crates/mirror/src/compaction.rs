@@ -80,16 +80,10 @@ impl<'a> Compactor<'a> {
         Mirror::read(self.store, &self.lock.reference)
     }
 
-    /// Runs [`Self::compact`] on threads of low priority. The global pool is left to the pulls.
+    /// Runs [`Self::compact`] on threads of low priority.
     fn compact_in_background(&self) -> Result<Option<Mirror>> {
         let _guard = self.store.chunks.begin_write()?;
-        let thread_count = self.store.history.get_context().get_thread_count().div_ceil(4);
-        BulkPriority::Low.run_thread(|| {
-            match rayon::ThreadPoolBuilder::new().num_threads(thread_count).build() {
-                Ok(pool) => pool.install(|| self.compact()),
-                Err(_) => self.compact(),
-            }
-        })
+        self.store.run_in_background(|| self.compact())
     }
 
     fn compact(&self) -> Result<Option<Mirror>> {

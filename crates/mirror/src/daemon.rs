@@ -8,6 +8,7 @@ use anabranch_table::SchemaVersion;
 
 use crate::compaction::BackgroundCompactor;
 use crate::upgrade_builder::UpgradeBuilder;
+use crate::wide_mirrors::WideMirrorRefresher;
 use crate::{
     MirrorError, MirrorStore, Mirrors, RemoteLog, Result, RunCache, VersionRange, Warning,
 };
@@ -31,6 +32,7 @@ pub struct FetchDaemon {
     left_version: Option<SchemaVersion>,
     next_batch_time: Instant,
     builder: UpgradeBuilder,
+    wide_mirror: WideMirrorRefresher,
 }
 
 impl FetchDaemon {
@@ -45,12 +47,8 @@ impl FetchDaemon {
             left_version: None,
             next_batch_time: Instant::now(),
             builder: UpgradeBuilder::new(),
+            wide_mirror: WideMirrorRefresher::default(),
         }
-    }
-
-    /// Returns whether the daemon is building the remote's next schema version in the background.
-    pub fn is_building(&self) -> bool {
-        self.builder.is_building()
     }
 
     /// Waits about a second at most for entries, and applies them. An unavailable remote and a
@@ -112,6 +110,7 @@ impl FetchDaemon {
             store.request_compaction(&left.branch);
         }
         self.builder.follow_reply(&mirrors, &mirror.branch, &reply);
+        self.wide_mirror.start_if_due(&mirrors, mirror.branch.get_version());
         let next = reply.chain.get(mirror.branch.get_version().0 as usize);
         self.is_superseded = next.is_some();
         match next {

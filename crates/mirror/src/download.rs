@@ -125,7 +125,14 @@ impl Downloader<'_> {
             let lease = client.get_branch_versions(name, Some(range.oldest), Some(version))?;
             self.remote.require_database(lease.database_id)?;
             let branch = lease.branch;
-            match self.download_trees(&branch, complete_roots) {
+            let download = || self.download_trees(&branch, complete_roots);
+            let chunks = &self.store.chunks;
+            // The first download replaces nothing.
+            match if complete_roots.is_empty() {
+                chunks.run_live_write(download)
+            } else {
+                download()
+            } {
                 Err(error)
                     if error.get_code() == ErrorCode::Unavailable
                         && restart_count < MAX_RESTART_COUNT =>

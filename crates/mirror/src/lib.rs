@@ -35,6 +35,7 @@ mod tail;
 mod upgrade_builder;
 mod verdicts;
 mod warning;
+mod wide_mirrors;
 mod writer;
 
 pub use catalog::{

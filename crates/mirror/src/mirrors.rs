@@ -87,7 +87,14 @@ impl Mirrors {
     /// Starts a pull of `range`. Returns `None` if the store has no mirror to replay from, so that
     /// only [`Mirrors::fetch_mirror`] helps.
     pub fn prepare_pull(&self, range: VersionRange) -> Result<Option<PreparedPull>> {
-        Ok(self.catalog.find_start(range)?.map(|start| self.prepare_pull_from(start, range)))
+        Ok(self.find_recent_start(range)?.map(|start| self.prepare_pull_from(start, range)))
+    }
+
+    /// Like [`Catalog::find_start`], after composing a mirror of several versions from the store's others.
+    fn find_recent_start(&self, range: VersionRange) -> Result<Option<Mirror>> {
+        // If that fails, the pull replays the entries, and reports what is wrong with them.
+        self.catalog.compose_mirror(range, false).ok();
+        self.catalog.find_start(range)
     }
 
     fn prepare_pull_from(&self, start: Mirror, range: VersionRange) -> PreparedPull {
@@ -114,7 +121,8 @@ impl Mirrors {
     fn has_daemon(&self, range: VersionRange) -> bool {
         self.is_daemon
             || self.get_store().tail_policy.assumes_daemon
-            || self.catalog.get_lock(range).has_daemon()
+            // A mirror of several versions shares the tail of its newest.
+            || self.catalog.get_lock(VersionRange::from_version(range.newest)).has_daemon()
     }
 
     /// Returns a mirror with the entries that `reply` has or announces. It applies them unless
@@ -132,7 +140,7 @@ impl Mirrors {
         if let Some(source) = &self.get_store().lazy_source {
             return self.fetch_root(source, range);
         }
-        let mut stored = self.catalog.find_start(range)?;
+        let mut stored = self.find_recent_start(range)?;
         let is_from_sibling = stored.is_none();
         if is_from_sibling {
             stored = self.catalog.find_sibling_start(range)?;

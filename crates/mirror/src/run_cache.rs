@@ -27,6 +27,8 @@ use crate::{MirrorError, MirrorStore, Progress, Result, get_scratch_directory};
 
 const RESULT_PREFIX: &str = "migration-";
 const SOURCE_PREFIX: &str = "source-";
+/// The lock of a command that waits for a result.
+const WAITER_PREFIX: &str = "waiter-";
 
 /// A migration of fewer rows takes milliseconds, so each process runs it by itself.
 const SHARED_ROW_COUNT: u64 = 5000;
@@ -51,7 +53,7 @@ pub struct RunCache<'a> {
     store: &'a MirrorStore,
     plan: &'a Plan,
     is_cancelled: &'a (dyn Fn() -> bool + Sync),
-    keeps_cancelled_work: bool,
+    is_background: bool,
 }
 
 /// Returns the upgrades that bring `start` to `version` of the chain of `source`, and their pins.
@@ -100,7 +102,7 @@ fn read_heartbeat(store: &MirrorStore, chain_hash: &ChainHash) -> Option<(u64, P
 impl<'a> RunCache<'a> {
     /// Returns the cache of the migration that `plan` runs.
     pub fn new(store: &'a MirrorStore, plan: &'a Plan) -> Self {
-        Self { store, plan, is_cancelled: &|| false, keeps_cancelled_work: false }
+        Self { store, plan, is_cancelled: &|| false, is_background: false }
     }
 
     /// Returns this cache with a test that ends a run, or the wait for one, when it becomes true.
@@ -108,9 +110,10 @@ impl<'a> RunCache<'a> {
         Self { is_cancelled, ..self }
     }
 
-    /// Like [`Self::with_cancellation`], but a later run resumes from the checkpoints.
+    /// Like [`Self::with_cancellation`], for a run that no command waits for. It is also cancelled
+    /// when one does, and then that command, or a later run, resumes from the checkpoints.
     pub(crate) fn with_suspension(self, is_cancelled: &'a (dyn Fn() -> bool + Sync)) -> Self {
-        Self { is_cancelled, keeps_cancelled_work: true, ..self }
+        Self { is_cancelled, is_background: true, ..self }
     }
 
     /// Returns the roots of all finished results.
@@ -189,7 +192,7 @@ impl<'a> RunCache<'a> {
     }
 
     /// Returns the store's result, unless another release computed it.
-    fn read_result(&self) -> Result<Option<CachedRun>> {
+    pub(crate) fn read_result(&self) -> Result<Option<CachedRun>> {
         let Some(hash) = self.store.chunks.read_reference(&self.get_name(RESULT_PREFIX))? else {
             return Ok(None);
         };
@@ -233,11 +236,16 @@ impl<'a> RunCache<'a> {
         })
     }
 
-    fn publish(&self, run: &MigrationRun) -> Result<CachedRun> {
+    fn store_run(&self, run: &MigrationRun) -> Result<CachedRun> {
         let hash = self.store.history.get_nodes().put_object(run, &[])?;
         self.store.chunks.sync()?;
-        self.store.chunks.write_reference(&self.get_name(RESULT_PREFIX), &hash)?;
         Ok(CachedRun { run: run.to_stored(), pin: Some(hash) })
+    }
+
+    fn publish(&self, run: &MigrationRun) -> Result<CachedRun> {
+        let (stored, name) = (self.store_run(run)?, self.get_name(RESULT_PREFIX));
+        stored.pin.iter().try_for_each(|hash| self.store.chunks.write_reference(&name, hash))?;
+        Ok(stored)
     }
 
     /// Returns the store's result, after running the migration if there is none. `input` is read
@@ -262,10 +270,14 @@ impl<'a> RunCache<'a> {
         }
         let chain_hash = &self.plan.schema().chain_hash;
         let (mut heartbeat, mut heartbeat_time) = (None, Instant::now());
+        let mut waiter_lock = None;
         // The wait ends without the lock if there is a result, or if its holder has stalled.
         let lock = poll_until_some(POLL_INTERVALS, || {
             if self.read_result()?.is_some() {
                 return Ok(Some(None));
+            }
+            if self.should_yield() {
+                return Err(MirrorError::CancelledMigration(self.plan.schema().version));
             }
             let lock = self.store.chunks.try_polled_lock(&self.get_name(RESULT_PREFIX))?;
             if lock.is_some() || heartbeat_time.elapsed() > STALL_TIMEOUT {
@@ -273,6 +285,9 @@ impl<'a> RunCache<'a> {
             }
             if (self.is_cancelled)() {
                 return Err(MirrorError::CancelledMigration(self.plan.schema().version));
+            }
+            if !self.is_background && waiter_lock.is_none() {
+                waiter_lock = self.store.chunks.try_polled_lock(&self.get_name(WAITER_PREFIX))?;
             }
             let latest = read_heartbeat(self.store, chain_hash);
             if let Some((_, Progress { phase, done, total })) = &latest {
@@ -290,18 +305,7 @@ impl<'a> RunCache<'a> {
         if let Some(cached) = self.read_result()? {
             return Ok(cached);
         }
-        let store_input = || -> Result<ChunkHash> {
-            let hash = history.get_nodes().put_object(input, &[])?;
-            if self.store.local_source.is_some() {
-                let options = CopyOptions { complete_roots, ..CopyOptions::default() };
-                let source = history.get_nodes().get_chunk_store();
-                copy_missing_chunks(source, &*self.store.chunks, &[hash], &options)?;
-            } else {
-                // `history` writes to the same store, but may delay its puts until a sync.
-                history.get_nodes().get_chunk_store().sync()?;
-            }
-            Ok(self.store.chunks.sync().map(|()| hash)?)
-        };
+        let store_input = || self.store_input(history, input, complete_roots);
         if lock.is_none() {
             let source = self.store.history.get_nodes().get_object(&store_input()?)?;
             return self.publish(&self.plan.run(self.store.history.get_context(), &source)?);
@@ -316,6 +320,49 @@ impl<'a> RunCache<'a> {
         let source = store_input()?;
         self.store.chunks.write_reference(&self.get_name(SOURCE_PREFIX), &source)?;
         self.run_with_checkpoints(source)
+    }
+
+    /// Like [`Self::get_or_compute_run`], but the run is on `input`, which may lack many of the commits
+    /// of the store's result. Its trees go to the shared store, where clones with similar rows share them.
+    pub fn propagate_in_store(
+        &self,
+        history: &History,
+        input: &Snapshot,
+        complete_roots: &[ChunkHash],
+    ) -> Result<CachedRun> {
+        let (cached, shared) =
+            (self.get_or_compute_run(history, input, complete_roots)?, &self.store.history);
+        if cached.pin.is_none() || self.store.local_source.is_none() {
+            return Ok(cached);
+        }
+        let input =
+            shared.get_nodes().get_object(&self.store_input(history, input, complete_roots)?)?;
+        self.store_run(&self.plan.propagate(shared.get_context(), &cached.run, &input)?)
+    }
+
+    /// Returns whether this is a background run whose result a command waits for.
+    fn should_yield(&self) -> bool {
+        let is_awaited = || self.store.chunks.is_polled_lock_held(&self.get_name(WAITER_PREFIX));
+        self.is_background && is_awaited().unwrap_or(false)
+    }
+
+    /// Makes `input` durable in the shared store.
+    fn store_input(
+        &self,
+        history: &History,
+        input: &Snapshot,
+        complete_roots: &[ChunkHash],
+    ) -> Result<ChunkHash> {
+        let hash = history.get_nodes().put_object(input, &[])?;
+        if self.store.local_source.is_some() {
+            let options = CopyOptions { complete_roots, ..CopyOptions::default() };
+            let source = history.get_nodes().get_chunk_store();
+            copy_missing_chunks(source, &*self.store.chunks, &[hash], &options)?;
+        } else {
+            // `history` writes to the same store, but may delay its puts until a sync.
+            history.get_nodes().get_chunk_store().sync()?;
+        }
+        Ok(self.store.chunks.sync().map(|()| hash)?)
     }
 
     fn run_with_checkpoints(&self, source: ChunkHash) -> Result<CachedRun> {
@@ -341,17 +388,18 @@ impl<'a> RunCache<'a> {
                     // Without a heartbeat, waiting processes only repeat the work.
                     let file = store.chunks.get_file_system().open(&path, OpenMode::OpenOrCreate);
                     file.and_then(|file| file.write_all_at(&bytes, 0)).ok();
-                    cancellation.fetch_or((self.is_cancelled)(), Ordering::Relaxed);
+                    cancellation
+                        .fetch_or((self.is_cancelled)() || self.should_yield(), Ordering::Relaxed);
                 }
             });
-            self.plan
-                .run(&context, &input)
-                .map_err(MirrorError::from)
-                .and_then(|run| self.publish(&run))
+            let run = || self.plan.run(&context, &input);
+            // The mirror keeps the input, and a collection is requested when its version is released.
+            let run = if self.is_background { store.chunks.run_live_write(run) } else { run() };
+            self.publish(&run?)
         });
         // After a failure of the disk, the checkpoints still serve the next attempt.
         let is_resumable = |error: &MirrorError| match error.get_code() {
-            ErrorCode::Cancelled => self.keeps_cancelled_work,
+            ErrorCode::Cancelled => self.is_background,
             code => matches!(code, ErrorCode::DiskFull | ErrorCode::Io),
         };
         if !result.as_ref().is_err_and(is_resumable) {

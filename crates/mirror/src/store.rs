@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anabranch_history::{Branch, History};
-use anabranch_store::DiskStore;
+use anabranch_store::{BulkPriority, DiskStore};
+use anabranch_tree::NodeStore;
 
-use crate::{LazySource, Progress, ProgressCallback, TailPolicy, Warning, WarningCallback};
+use crate::{LazySource, Progress, ProgressCallback, Result, TailPolicy, Warning, WarningCallback};
 
 const SCRATCH_DIRECTORY: &str = "scratch";
 
@@ -44,6 +45,25 @@ impl MirrorStore {
         if let Some(request) = self.compaction_request.as_ref().filter(|_| branch.has_deltas()) {
             request.store(true, Ordering::Release);
         }
+    }
+
+    /// Returns a view for work of low priority. It has its own handle and cache, so that the syncs and
+    /// reads of this one never wait for that work.
+    pub(crate) fn open_background_view(&self) -> Result<Self> {
+        let chunks = Arc::new(self.chunks.reopen()?);
+        let context = (self.history.get_context().clone())
+            .with_nodes(&NodeStore::new(Arc::clone(&chunks) as _))
+            .with_priority(BulkPriority::Idle);
+        Ok(Self { chunks, history: History::new(context), local_source: None, ..self.clone() })
+    }
+
+    /// Calls `run` in a thread pool of low priority, for work with scattered reads. The global pool
+    /// is left to the pulls.
+    pub(crate) fn run_in_background<T: Send>(&self, run: impl Fn() -> T + Sync) -> T {
+        let builder = rayon::ThreadPoolBuilder::new()
+            .num_threads(self.history.get_context().get_thread_count().div_ceil(4))
+            .start_handler(|_| BulkPriority::Low.apply_to_current_thread());
+        builder.build().map_or_else(|_| run(), |pool| pool.install(&run))
     }
 
     pub(crate) fn report_progress(&self, phase: &str, done: u64, total: u64) {

@@ -10,12 +10,10 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, History};
+use anabranch_history::Branch;
 use anabranch_migrate::Plan;
 use anabranch_protocol::{BuildReport, SyncReply};
-use anabranch_store::BulkPriority;
 use anabranch_table::{ChainHash, SchemaVersion};
-use anabranch_tree::NodeStore;
 
 use crate::run_cache::is_large;
 use crate::{
@@ -100,9 +98,10 @@ impl UpgradeBuilder {
         let previous = self.build.take();
         let run = move || {
             previous.map(|build| build.thread.join());
-            BulkPriority::Low.apply_to_current_thread();
             job.run_until_stopped();
         };
+        // This starts the global pool, which would otherwise inherit the priority of a bulk thread.
+        rayon::current_num_threads();
         // If no thread can start, the next reply tries again.
         let thread = std::thread::Builder::new().name("upgrade-builder".into()).spawn(run);
         self.build = thread.ok().map(|thread| Build { target, state, thread });
@@ -117,10 +116,6 @@ impl UpgradeBuilder {
             progress_count: state.progress_count.load(Ordering::Relaxed),
             is_finished: target.chain_hash == chain_hash && state.is_finished(),
         })
-    }
-
-    pub fn is_building(&self) -> bool {
-        self.build.as_ref().is_some_and(|build| !build.state.is_finished())
     }
 }
 
@@ -174,6 +169,7 @@ impl BuildJob {
                 self.store.report_warning(&Warning::BuildFailed { version, cause });
                 // The clones need the space more than a later attempt needs the checkpoints.
                 RunCache::discard_unfinished(&self.store, version, &chain_hash).ok();
+                self.store.chunks.request_garbage_collection().ok();
                 return;
             }
             _ => {}
@@ -187,6 +183,7 @@ impl BuildJob {
             if !had_result {
                 RunCache::discard_result(&self.store, version, &chain_hash).ok();
             }
+            self.store.chunks.request_garbage_collection().ok();
         }
     }
 
@@ -198,7 +195,14 @@ impl BuildJob {
             match self.advance_result() {
                 Ok(true) if !is_final => self.state.record_progress(),
                 Ok(_) => break,
-                Err(error) if error.get_code() == ErrorCode::Unavailable => {
+                // A cancellation leaves the run to a command that waits for it.
+                Err(error)
+                    if matches!(
+                        error.get_code(),
+                        ErrorCode::Unavailable | ErrorCode::Cancelled
+                    ) =>
+                {
+                    self.state.record_progress();
                     std::thread::park_timeout(RETRY_INTERVAL);
                     continue;
                 }
@@ -230,24 +234,20 @@ impl BuildJob {
         if !RunCache::has_started(&store, &plan)? {
             require_free_space(&store, plan.count_input_rows(&input) * BYTES_PER_ROW)?;
         }
-        RunCache::new(&store, &plan)
-            .with_suspension(&|| state.should_stop())
-            .advance_result(&input)?;
+        let should_stop = || state.should_stop();
+        let cache = RunCache::new(&store, &plan).with_suspension(&should_stop);
+        store.run_in_background(|| cache.advance_result(&input))?;
         // Each propagation of such a plan repeats a bulk step.
         Ok(!plan.needs_recomputation())
     }
 
-    /// Returns a new view of the store. With the daemon's, a sync of the mirror would wait for the
-    /// build's writes, and an old one would keep removed segments open.
+    /// Replaces the view of the store, because an old one would keep removed segments open.
     fn reopen_store(&mut self) -> Result<MirrorStore> {
-        let (chunks, state) = (Arc::new(self.store.chunks.reopen()?), Arc::clone(&self.state));
-        let context = (self.store.history.get_context().clone())
-            .with_nodes(&NodeStore::new(Arc::clone(&chunks) as _))
-            .with_priority(BulkPriority::Low)
+        let (store, state) = (self.store.open_background_view()?, Arc::clone(&self.state));
+        let context = (store.history.get_context().clone())
             .with_cancellation(Arc::clone(&state.should_stop))
             .with_progress(move |_| state.record_progress());
-        let history = History::new(context);
-        self.store = MirrorStore { chunks, history, local_source: None, ..self.store.clone() };
+        self.store = MirrorStore { history: store.history.with_context(context), ..store };
         Ok(self.store.clone())
     }
 

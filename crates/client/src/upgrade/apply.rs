@@ -25,6 +25,9 @@ use crate::storage::{CloneState, CloneStorage, MigrationMarker, Update, Workspac
 use crate::uncommitted::stash_edits;
 use crate::{Error, Result};
 
+/// This many writes are propagated under the clone's lock, because preparing them repeats their merge.
+const MAX_UNPREPARED_WRITE_COUNT: usize = 256;
+
 /// One migration of one clone, by the clone's one migrator.
 struct Migrator<'a> {
     storage: &'a CloneStorage,
@@ -207,7 +210,7 @@ impl Migrator<'_> {
         self.require_marker(&update)?;
         let run = match &previous {
             Some(previous) => self.pull_and_switch(&mut update, previous, prepared)?,
-            None => self.switch(&mut update, prepared)?,
+            None => self.switch(&mut update, prepared, false)?,
         };
         update.state.migration = None;
         let dropped = self.plan.list_dropped_rows(
@@ -255,11 +258,6 @@ impl Migrator<'_> {
             cache.apply_upgrade(&previous.branch, &entry, &[previous.hash])?;
         }
         mirrors.fetch_mirror(VersionRange::from_version(self.file.version))?;
-        let pending = start.list_unacknowledged_commits()?;
-        let range = start.get_pull_range(pending.iter().map(|pending| &pending.commit));
-        if range.oldest < range.newest {
-            mirrors.fetch_mirror(range)?;
-        }
         Ok(previous)
     }
 
@@ -285,7 +283,7 @@ impl Migrator<'_> {
     }
 
     /// Like [`Self::prepare_runs`], for the clone's work on top of `previous`. Returns `None` if it has
-    /// none, or if that state has a conflict, which the switch will meet too.
+    /// little, or if that state has a conflict, which the switch will meet too.
     fn prepare_pulled_runs(
         &self,
         cache: &RunCache,
@@ -293,7 +291,17 @@ impl Migrator<'_> {
     ) -> Result<Option<PreparedRuns>> {
         let (start, factory) = (&self.start, CommitFactory::new(self.storage.get_options()));
         let (head, state) = (start.get_head(), &start.state.branch);
-        if !start.has_unacknowledged_commits() && !start.get_working_set().is_dirty() {
+        let (mut write_count, mut has_bulk_write) = (0, false);
+        for pending in start.list_unacknowledged_commits()? {
+            write_count += pending.commit.count_writes();
+            has_bulk_write |= !pending.commit.list_trees().is_empty();
+        }
+        let is_cheap = write_count <= MAX_UNPREPARED_WRITE_COUNT
+            && !has_bulk_write
+            && !start.state.mode.is_lazy
+            && !self.plan.needs_recomputation();
+        if (is_cheap || !start.has_unacknowledged_commits()) && !start.get_working_set().is_dirty()
+        {
             return Ok(None);
         }
         let prepare = || {
@@ -328,7 +336,7 @@ impl Migrator<'_> {
         let pulled = update.pull_up_to_upgrade(self.connections);
         self.require_marker(update)?;
         let mut rejected_head = None;
-        match pulled.and_then(|()| self.switch(update, prepared)) {
+        match pulled.and_then(|()| self.switch(update, prepared, false)) {
             Err(Error::Migrate(MigrateError::RowsRejected { .. })) => {
                 rejected_head = Some(update.get_head().clone());
             }
@@ -339,7 +347,8 @@ impl Migrator<'_> {
             result => return result,
         }
         update.discard_unsaved_changes()?;
-        let result = self.switch(update, None);
+        let is_behind = !update.state.mode.is_lazy;
+        let result = self.switch(update, None, is_behind);
         if let (Err(Error::Migrate(MigrateError::RowsRejected { .. })), Some(head)) =
             (&result, rejected_head)
         {
@@ -374,16 +383,23 @@ impl Migrator<'_> {
         update.save()
     }
 
+    /// `is_behind` says that a conflict has kept the clone from pulling up to the upgrade.
     fn switch(
         &self,
         workspace: &mut Workspace,
         prepared: Option<PreparedRuns>,
+        is_behind: bool,
     ) -> Result<MigrationRun> {
         let PreparedRuns { run, edited_run, pins } = match prepared {
             Some(prepared) => prepared,
             None => {
                 let cache = RunCache::new(&workspace.stores.mirror_store, self.plan);
-                let cached = workspace.get_or_compute_run(&cache)?;
+                let (history, pins) = (workspace.get_history(), &workspace.state.branch.pins);
+                let rows = history.get_head(workspace.get_head())?;
+                let cached = match is_behind {
+                    true => cache.propagate_in_store(history, &rows, pins)?,
+                    false => workspace.get_or_compute_run(&cache)?,
+                };
                 require_short_backlog(workspace, self.plan, &cached)?;
                 let CachedRun { run, pin } = cached;
                 PreparedRuns { run, edited_run: None, pins: Vec::from_iter(pin) }

@@ -127,6 +127,10 @@ pub(crate) enum RedirectScope {
     Writes,
     /// Nothing. Only release 0.2.0 records it, for a row that concurrent commits deleted.
     Deleted,
+    /// Nothing by itself. The copy without lineage under the key is not confirmed to have kept its source.
+    Unconfirmed,
+    /// Nothing. Every copy of the table for which the entry has no other redirect has kept its source.
+    Confirmed,
 }
 
 /// A value of a primary or unique key.

@@ -160,22 +160,6 @@ impl<'a> DataFlow<'a> {
         producers.any(|it| it.origin == Origin::Whole && !it.references.is_empty())
     }
 
-    /// Returns whether the input `table` can select another source for a copy without lineage, although
-    /// the key and the cells of that copy stay.
-    pub fn has_selected_copies(self, table: TableId) -> bool {
-        let tables = self.list_dependents(table);
-        self.list_writing_steps().filter(|step| step.is_insert()).any(|step| {
-            step.list_producers().iter().any(|producer| {
-                let identity = RowIdentity::new(step, producer);
-                let has_source_keys =
-                    producer.query.as_ref().is_some_and(|it| it.source_keys.is_some());
-                (producer.is_ranking() || (has_source_keys && !identity.is_identified))
-                    && producer.references.iter().any(|it| tables.contains(&it.table))
-                    && !identity.tables.is_empty()
-            })
-        })
-    }
-
     /// Returns whether an `INSERT` adds rows to `table` that have no source in the lineage.
     pub fn has_sourceless_insert(self, table: TableId) -> bool {
         let steps = self.list_writing_steps().filter(|it| it.is_insert() && it.table.id == table);

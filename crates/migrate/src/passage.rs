@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice::from_ref;
 
-use anabranch_table::{CanonicalTables, RowId, TableId};
+use anabranch_table::{CanonicalTables, Key, RowId, TableId};
 use anabranch_tree::BulkContext;
 use itertools::Itertools;
 
 use crate::analysis::Reference;
-use crate::execute::StepExecutor;
+use crate::execute::{Previous, StepExecutor};
 use crate::plan::apply_state;
 use crate::run::{RunState, StepState};
 use crate::step::{Cell, Operation, Origin, Producer, Regroup, Rewrite, Step};
@@ -70,13 +70,10 @@ impl Passage<'_> {
     /// Returns the rows of the output that an `INSERT` makes of some of `sources` and of no other
     /// rows, where the lineage does not record that. Each comes with those sources.
     /// With `old`, the rows that a changed lookup or rank makes of other rows have unknown sources.
-    /// With `replaced_rows` too, those of `sources` whose keys have passed to other rows, so have the
-    /// copies that may have another source, even if their cells are equal.
     pub fn find_untraced_copies(
         &self,
         sources: &[RowId],
         old: Option<&Passage>,
-        replaced_rows: Option<&BTreeSet<RowId>>,
     ) -> Result<BTreeMap<RowId, SourceSets>> {
         let mut tables = self.run.input.clone();
         let mut old = old.map(|old| (old.run.input.clone(), &old.run.steps));
@@ -99,23 +96,6 @@ impl Passage<'_> {
                         let mut rows =
                             executor.list_rows_with_other_source(producer, state, old)?;
                         rows.extend(executor.list_reselected_rows(producer, state, old_tables)?);
-                        if let Some(replaced_rows) = replaced_rows {
-                            let has_replaced_source = |(_, sets): &(_, &SourceSets)| {
-                                sets.iter().any(|set| !set.is_disjoint(replaced_rows))
-                            };
-                            let replaced =
-                                traced.iter().chain(&untraced).filter(has_replaced_source);
-                            rows.extend(executor.list_equal_reranked_rows(
-                                producer,
-                                state,
-                                old,
-                                &replaced.map(|(row, _)| row.clone()).collect(),
-                            )?);
-                            rows.extend(
-                                executor
-                                    .list_possibly_reranked_rows(producer, state, old_tables)?,
-                            );
-                        }
                         copies.extend(rows.into_iter().map(|row| (row, SourceSets::new())));
                     }
                     for (copy, sets) in copies {
@@ -145,6 +125,47 @@ impl Passage<'_> {
         }
         untraced.retain(|row, _| self.run.output.contains_key(&row.table));
         Ok(untraced)
+    }
+
+    /// Returns the rows of the output of `old` that are not confirmed to be copies of the same input rows in
+    /// this run, or `None` if they are more than `max_count`. The input `rows` may be other rows than before.
+    pub fn list_unconfirmed_rows(
+        &self,
+        old: &Passage,
+        mut rows: BTreeSet<RowId>,
+        max_count: usize,
+    ) -> Result<Option<BTreeSet<RowId>>> {
+        let (mut tables, mut old_tables) = (self.run.input.clone(), old.run.input.clone());
+        let steps = self.data_flow.steps.iter().zip(&self.run.steps).enumerate();
+        for (index, (step, state)) in steps.filter(|(_, (step, _))| !step.is_local) {
+            let old_state = &old.run.steps[index];
+            if let Operation::Regroup(regroup) = &step.operation {
+                let previous = Previous::new(step, &old_tables, &old.run.steps[..=index]);
+                let mut found = BTreeSet::new();
+                let add_key = &mut |key: &[u8]| {
+                    if found.len() <= max_count {
+                        found.insert(RowId { table: step.table.id, key: Key::from_slice(key) });
+                    }
+                };
+                StepExecutor::new(self.context, step, &tables, &[]).visit_unconfirmed_rows(
+                    regroup,
+                    (&previous, state),
+                    &rows,
+                    add_key,
+                )?;
+                if regroup.is_traced && !rows.is_empty() {
+                    let executor = StepExecutor::new(self.context, step, &old_tables, &[]);
+                    rows = executor.follow_rows(regroup, old_state, rows)?;
+                }
+                rows.extend(found);
+                if rows.len() > max_count {
+                    return Ok(None);
+                }
+            }
+            apply_state(&mut tables, step, state);
+            apply_state(&mut old_tables, step, old_state);
+        }
+        self.select_existing(&old.run.output, rows).map(Some)
     }
 
     /// Returns the rows that are made of `sources`, one row or identical ones, each with what it retains

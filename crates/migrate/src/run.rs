@@ -38,6 +38,13 @@ pub(crate) struct StepState {
     pub dropped_rows: Tree,
 }
 
+impl StepState {
+    /// Returns the primary tree of the step's table.
+    pub fn get_rows(&self) -> Tree {
+        self.trees.as_ref().map(|trees| trees.rows.clone()).unwrap_or_default()
+    }
+}
+
 impl Record for MigrationRun {
     const NAME: &'static str = "migration run";
     const FORMAT_VERSION: u8 = 1;

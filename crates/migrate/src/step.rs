@@ -158,6 +158,8 @@ pub(crate) struct Query {
     pub is_one_per_source: bool,
     /// Present for an insert whose key can pass between input rows that the lineage does not trace.
     pub source_keys: Option<SourceKeyQuery>,
+    /// Like `source_keys`, with every row that identifies a copy, also behind unions and groups.
+    pub all_source_keys: Option<SourceKeyQuery>,
     pub engines: IdleEngines,
 }
 

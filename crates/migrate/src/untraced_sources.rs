@@ -21,6 +21,8 @@ pub struct UntracedSources {
     pub tables: BTreeMap<TableId, BTreeSet<ColumnId>>,
     /// Those of `tables` in which an inserted row can displace a source.
     pub displacing_tables: BTreeSet<TableId>,
+    /// Whether a row can lose its copy because another row is deleted.
+    pub has_ranking: bool,
     /// `None` if any row may be a candidate for any key.
     pub candidates: Option<BTreeSet<Candidates>>,
 }
@@ -108,6 +110,7 @@ impl UntracedSources {
                 ..
             })
         );
+        self.has_ranking |= producer.is_ranking();
         for (table, count) in producer.references.iter().map(|it| it.table).counts() {
             self.tables.entry(table).or_default();
             let is_joined = count > 1 && !producer.query.as_ref().is_some_and(|it| it.is_recursive);
@@ -137,8 +140,7 @@ impl UntracedSources {
             let provenance = producer.get_provenance(step, &producer.cells[*index]);
             provenance.expansion != Expansion::None || provenance.is_computed
         };
-        let is_group = identity.is_grouped && identity.own_cells.is_empty();
-        if !is_positional && (identity.tables.is_empty() || (is_group && !producer.is_ranking())) {
+        if !is_positional && !identity.has_untraced_copies(producer) {
             return;
         }
         let elements = (0..producer.cells.len()).filter(|it| is_positional && is_element(it));

@@ -208,3 +208,59 @@ fn late_commit_between_two_upgrades_conflicts_with_a_write_after_both() {
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
+
+#[test]
+fn ranking_behind_any_query_conflicts_with_an_equal_source() {
+    let ranked = "(SELECT *, row_number() OVER (PARTITION BY team ORDER BY score DESC, id) AS n \
+        FROM users) WHERE n = 1";
+    let (rows, copies) = (ROWS.replace("Bob", "Ann"), format!("SELECT team, name FROM {ranked}"));
+    for query in [
+        format!("SELECT * FROM ({copies} UNION ALL SELECT 'api', 'Di')"),
+        format!("{copies} UNION SELECT 'api', 'Di'"),
+        format!("{copies} EXCEPT SELECT 'api', 'Di'"),
+        format!("{copies} GROUP BY team, name"),
+        format!("SELECT DISTINCT * FROM ({copies})"),
+        format!(
+            "WITH RECURSIVE r (team, name) AS ({copies} \
+             UNION ALL SELECT 'api', name FROM r WHERE team = 'web') SELECT * FROM r"
+        ),
+    ] {
+        check_leader(&rows, &query, SWAP_SCORES, "core", None);
+    }
+}
+
+#[test]
+fn delete_of_a_copy_merges_only_if_its_source_is_deleted() {
+    let migration = "CREATE TABLE leaders (team TEXT PRIMARY KEY, name TEXT); \
+        INSERT INTO leaders SELECT team, name FROM (SELECT *, row_number() \
+        OVER (PARTITION BY team ORDER BY score DESC, id) AS n FROM users) WHERE n = 1";
+    let (delete, query) = (
+        "DELETE FROM leaders WHERE team = 'web'",
+        "SELECT max(name) FROM leaders WHERE name = 'Cy'",
+    );
+    let delete_source = "DELETE FROM users WHERE id = 7";
+    check_orders([SCHEMA, ROWS], migration, [delete_source, delete, query], Some("NULL"));
+    let script = format!(
+        "b push UPDATE users SET team = 'api' WHERE id = 7
+        a apply {migration}
+        a commit {delete}
+        c publish
+        a sync => conflict
+        a pull theirs
+        a sync
+        remote SELECT team FROM leaders WHERE name = 'Cy' => api"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn update_stays_with_a_row_whose_key_differs_only_at_an_intermediate_version() {
+    let script = "a publish ALTER TABLE users REKEY id FROM (name, score)
+        a publish ALTER TABLE users REKEY id FROM (name)
+        a push UPDATE users SET team = 'api' WHERE name = 'Cy'
+        b commit UPDATE users SET score = 9 WHERE id = 7
+        b migrate
+        b sync
+        remote SELECT name, score FROM users WHERE team = 'api' => Cy|9";
+    run_scenario(SCHEMA, ROWS, script);
+}

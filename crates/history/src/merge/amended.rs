@@ -89,10 +89,6 @@ impl AmendedWrite {
         Self { target: self.target.clone(), amendments, ..*self }
     }
 
-    pub fn get_newest_amendment(&self) -> Option<&Stamp> {
-        self.amendments.last().map(|(stamp, _)| stamp)
-    }
-
     pub fn is_amended_since(&self, position: u64) -> bool {
         self.amendments.last().is_some_and(|(stamp, _)| stamp.position >= position)
     }

@@ -13,13 +13,12 @@ use itertools::Itertools;
 use super::amended::WriteStatus;
 use super::cell::DecodedWrite;
 use super::consequence::is_same_key;
-use super::guard::{PossibleSources, SourceChange};
+use super::guard::{SourceChange, View};
 use super::write_check::WriteCheck;
-use super::writes::WriteReader;
 use crate::base_view::BaseView;
 use crate::effect::{Redirect, RedirectScope};
 use crate::history::get_table;
-use crate::stamp::find_heads;
+use crate::stamp::{Stamp, find_heads};
 use crate::{AmendmentKind, Conflict, ConflictKind, Result, WriteTarget};
 
 /// A redirect, and the positions of the entry that made it.
@@ -61,8 +60,8 @@ impl WriteCheck<'_> {
                     )?;
                 }
             }
-            self.check_possible_sources(prefix, &mut conflicts)?;
         }
+        self.check_untraced_sources(redirects, &mut conflicts)?;
         Ok(conflicts.into_iter().unique_by(|it| it.rows[0].clone()).collect())
     }
 
@@ -79,52 +78,6 @@ impl WriteCheck<'_> {
         Ok(prefixes.into_iter().min().filter(|&prefix| prefix < self.rows.older_write_end_position))
     }
 
-    /// Checks the incoming writes and references to copies without lineage, where no redirect can.
-    fn check_possible_sources(&self, prefix: u64, conflicts: &mut Vec<Conflict>) -> Result<()> {
-        let (WriteReader { history, branch, .. }, version) =
-            (self.rows.get_writes(), self.rows.version);
-        let mut sources = PossibleSources::new(self, prefix)?;
-        for parent in
-            sources.list_tables()?.into_iter().filter_map(|it| self.head.schema.get_table(it))
-        {
-            let references = self
-                .head
-                .schema
-                .list_references_to(parent.id)
-                .map(|(child, key)| (child, Some(key)));
-            for (table, reference) in references.chain([(parent, None)]) {
-                self.visit_written_keys(table.id, false, |key| {
-                    let copy = match reference {
-                        Some(reference) => self.find_base_parent(table, &key, reference)?,
-                        None => Some(RowId { table: table.id, key: key.clone() }),
-                    };
-                    let Some(copy) = copy.filter(|_| conflicts.len() < self.max_conflict_count)
-                    else {
-                        return Ok(());
-                    };
-                    if history.get_base_row(branch, version, &copy)?.is_none() {
-                        return Ok(());
-                    }
-                    for write in
-                        self.list_heads(table, &key, reference, self.entry.first_position)?
-                    {
-                        if (reference.is_some() || write.has_base_row())
-                            && let Some(causes) =
-                                sources.find_causes(version, &copy, (table, &write))?
-                        {
-                            let mut conflict =
-                                self.create_conflict(table, &write, reference, None)?;
-                            conflict.causes.extend(causes);
-                            conflicts.push(conflict);
-                        }
-                    }
-                    Ok(())
-                })?;
-            }
-        }
-        Ok(())
-    }
-
     fn check_redirect(&self, placed: PlacedRedirect, conflicts: &mut Vec<Conflict>) -> Result<()> {
         let (redirect, nodes) = (placed.redirect, self.rows.reader.nodes);
         let is_incoming = placed.positions.start >= self.entry.first_position;
@@ -132,7 +85,7 @@ impl WriteCheck<'_> {
             true => self.rows.branch.get_first_position(self.rows.version),
             false => self.entry.first_position,
         };
-        if redirect.scope == RedirectScope::Deleted {
+        if redirect.scope >= RedirectScope::Deleted {
             return Ok(());
         }
         let mut check_row = |table: &TableSchema, key: Key, reference: Option<&ForeignKey>| {
@@ -247,13 +200,24 @@ impl WriteCheck<'_> {
         Ok(base.get_row(&write.write.key)?.is_some_and(is_other_row))
     }
 
-    /// Returns whether the author of `write` lacked a cause of `placed` that still stands.
+    /// Returns whether the author of `write` lacked a cause of `placed` that still stands, and so did the
+    /// branch that has accepted it.
     fn is_concurrent(
         &self,
         placed: PlacedRedirect,
         table: &TableSchema,
         write: &DecodedWrite,
     ) -> Result<bool> {
+        let author = &write.stamp;
+        if !self.lacks_cause(placed, author, &|it| author.includes(it))? {
+            return Ok(false);
+        }
+        let Some(header) = self.find_accepting_header((table, write))? else { return Ok(true) };
+        self.lacks_cause(placed, author, &|it| header.includes(it))
+    }
+
+    /// Returns whether a cause of `placed` has another status in `view`, which has the commits of `author`.
+    fn lacks_cause(&self, placed: PlacedRedirect, author: &Stamp, view: View) -> Result<bool> {
         if placed.redirect.causes.is_empty() {
             let changes = match placed.input_changes.get() {
                 Some(changes) => changes,
@@ -262,21 +226,17 @@ impl WriteCheck<'_> {
                     placed.input_changes.get_or_init(|| changes)
                 }
             };
-            return Ok(self.find_unseen_change(changes.iter(), (table, write))?.is_some());
+            return Ok(self.find_unseen_change(changes.iter(), author, view)?.is_some());
         }
-        let (author, writes) = (&write.stamp, self.rows.get_writes());
         for (version, row) in &placed.redirect.causes {
-            let history = writes.read_key(*version, row, author.ancestors.get_prefix())?;
-            let changed = history.list_key_writes().chain(history.list_cell_writes());
-            let changed = changed.filter(|it| it.is_effective() != it.is_effective_for(author));
-            let causes = changed.filter_map(|it| match it.amended {
-                Some(amended) => amended.get_newest_amendment(),
-                None => Some(it.get_stamp()).filter(|it| placed.positions.contains(&it.position)),
-            });
-            for cause in causes {
-                if !self.is_acknowledged(cause, (table, write))? {
-                    return Ok(true);
-                }
+            let position = author.ancestors.get_prefix();
+            let history = self.rows.get_writes().read_key(*version, row, position)?;
+            let mut writes = history.list_key_writes().chain(history.list_cell_writes());
+            if writes.any(|it| {
+                it.is_effective() != it.is_effective_in(view)
+                    && (it.amended.is_some() || placed.positions.contains(&it.get_stamp().position))
+            }) {
+                return Ok(true);
             }
         }
         Ok(false)

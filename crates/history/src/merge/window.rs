@@ -8,6 +8,7 @@ use anabranch_tree::{Edit, NodeStore, Tree, persist_trees};
 use itertools::Itertools;
 
 use super::PreparedMerge;
+use crate::effect::RedirectScope;
 use crate::timeline::TimelineReader;
 use crate::{Branch, BulkWrite, Entry, History, Result, TableWrites};
 
@@ -127,7 +128,7 @@ impl PreparedMerge {
                 .iter()
                 .flat_map(|it| &it.base)
                 .flat_map(|it| &it.redirects)
-                .all(|it| it.key.is_some())
+                .all(|it| it.key.is_some() || it.scope == RedirectScope::Confirmed)
             && entry.upgrades.is_empty()
             && prepared_branch.chain == branch.chain
             && prepared_branch.first_live_version == branch.first_live_version

@@ -4,7 +4,7 @@ use anabranch_table::{Key, Snapshot, TableId, TableSchema};
 use anabranch_tree::LayeredTree;
 use itertools::Itertools;
 
-use super::amended::{WriteStatus, list_amended_writes};
+use super::amended::list_amended_writes;
 use super::cell::DecodedWrite;
 use super::row::RowMerger;
 use super::window::Window;
@@ -68,15 +68,18 @@ impl WriteCheck<'_> {
 
     /// Returns whether a remote branch that is being merged has accepted the commit `cause` together with
     /// `write`, while that was in effect.
-    pub fn is_acknowledged(&self, cause: &Stamp, (table, write): TableWrite) -> Result<bool> {
+    pub fn is_acknowledged(&self, cause: &Stamp, write: TableWrite) -> Result<bool> {
+        Ok(self.find_accepting_header(write)?.is_some_and(|header| header.includes(cause)))
+    }
+
+    /// Returns the last header of a remote branch that is being merged, if that branch has accepted `write`
+    /// and has the writes to its row with their present status.
+    pub fn find_accepting_header(&self, (table, write): TableWrite) -> Result<Option<Stamp>> {
         let (version, author) = (self.rows.version, &write.stamp);
         let headers = self.entry.list_stamped_commits().filter(|(stamp, commit)| {
-            commit.is_header()
-                && commit.schema_version >= version
-                && stamp.includes(cause)
-                && stamp.includes(author)
+            commit.is_header() && commit.schema_version >= version && stamp.includes(author)
         });
-        let Some((header, _)) = headers.last() else { return Ok(false) };
+        let Some((header, _)) = headers.last() else { return Ok(None) };
         let amended = list_amended_writes(
             self.rows.reader,
             version,
@@ -84,8 +87,8 @@ impl WriteCheck<'_> {
             &write.write.key,
             author.position,
         )?;
-        let mut own = amended.iter().filter(|it| it.target == *author);
-        Ok(own.all(|it| it.get_status_in_view(|stamp| header.includes(stamp)) == WriteStatus::Live))
+        let is_stale = amended.iter().any(|it| it.is_stale_in_view(|stamp| header.includes(stamp)));
+        Ok((!is_stale).then_some(header))
     }
 }
 

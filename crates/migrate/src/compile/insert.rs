@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use anabranch_frontend::{CompoundOperator, ConflictPolicy, Mutation, Query};
 use anabranch_table::{ChildEffect, DuplicateRule, ParentEvent, TableSchema, Value};
-use itertools::Itertools;
 
 use super::Compiler;
 use super::insert_order::has_ordered_collisions;
@@ -47,23 +46,17 @@ impl Compiler {
             false => vec![selection],
         };
         let mut producers = Vec::new();
-        let key_columns = content_key.as_ref().map_or(&table.primary_key, |it| &it.source_columns);
-        let is_key = |&index: &usize| key_columns.contains(&table.columns[index].id);
         for mut operand in operands {
             let (mut producer, result_cells) =
                 self.compile_operand(&table, &mut operand, has_nested_with)?;
-            if producer.references.iter().any(|it| producer.has_untraced_reference(it.table)) {
-                let key_indexes = assigned_columns.iter().positions(is_key).collect();
-                let source_keys = self.compile_source_keys(&producer, &operand, key_indexes);
-                if let Some(query) = &mut producer.query {
-                    query.source_keys = source_keys;
-                }
-            }
             producer.cells = defaults.clone();
             for (&index, cell) in assigned_columns.iter().zip(result_cells) {
                 producer.cells[index] = cell;
             }
             producer.content_key = content_key.clone();
+            if producer.references.iter().any(|it| producer.has_untraced_reference(it.table)) {
+                self.compile_source_keys(&table, &assigned_columns, &mut producer, &operand);
+            }
             if conflict_policy == ConflictPolicy::Ignore {
                 producer.validation = Validation::IgnoreConstraints;
             }

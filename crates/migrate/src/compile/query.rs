@@ -231,6 +231,7 @@ impl Compiler {
             is_recursive,
             is_one_per_source: usage == Usage::OnePerSource,
             source_keys: None,
+            all_source_keys: None,
             engines: Arc::clone(&self.idle_engines),
         });
         Ok(Producer {

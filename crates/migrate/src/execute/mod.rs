@@ -13,12 +13,12 @@ mod group;
 mod indexes;
 mod key_map;
 mod passage;
-mod rankings;
 mod regroup;
 mod resource_usage;
 mod rewrite;
 mod row_builder;
 mod temporary_space;
+mod unconfirmed_rows;
 
 use anabranch_base::Hasher;
 use anabranch_table::{CanonicalTables, Snapshot, TableError, TableTrees};

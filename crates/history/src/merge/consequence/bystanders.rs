@@ -120,7 +120,7 @@ impl Bystanders<'_> {
     /// of a changed one.
     fn list_replaced_copies(self) -> Result<BTreeSet<RowId>> {
         let mut rows = BTreeSet::new();
-        self.0.visit_untraced_copies(None, |copy| {
+        self.0.visit_untraced_copies(&BTreeSet::new(), |copy| {
             rows.extend(copy.old_sources.is_none().then_some(copy.row));
             Ok(())
         })?;

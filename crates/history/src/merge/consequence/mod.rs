@@ -13,6 +13,7 @@ mod lost_cells;
 mod overwritten_cells;
 mod redirects;
 mod successors;
+mod unconfirmed_copies;
 mod untraced_copies;
 mod writes;
 

@@ -1,7 +1,7 @@
 //! Finds the keys of a base that late commits give to another row, where no write's origins tell.
 //!
 //! A write records the origins of its own row only, and only as far as the lineage has them. That
-//! leaves references, rows without lineage, identical rows and rows that are keyed by a position.
+//! leaves references, identical rows, rows that are keyed by a position, and [`UnconfirmedCopies`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +15,7 @@ use anabranch_tree::Difference;
 use itertools::Itertools;
 
 use super::bystanders::Bystanders;
+use super::unconfirmed_copies::UnconfirmedCopies;
 use super::untraced_copies::UntracedCopy;
 use super::{ConsequenceCheck, VersionedRow};
 use crate::effect::{Redirect, RedirectScope, RedirectedKey};
@@ -35,6 +36,8 @@ pub(in crate::merge) struct RedirectedRows {
     rows: BTreeMap<VersionedRow, (RedirectScope, Vec<VersionedRow>)>,
     /// The tables in which they are too many to list.
     unlisted_tables: BTreeSet<((SchemaVersion, TableId), RedirectScope)>,
+    /// The copies without lineage of the last version.
+    pub(super) copies: UnconfirmedCopies,
 }
 
 /// Finds the redirects of the base of the checked version.
@@ -55,7 +58,8 @@ impl RedirectFinder<'_> {
             return Ok(Vec::new());
         }
         self.add_inherited_rows()?;
-        self.add_untraced_rows()?;
+        let replaced_rows = self.list_replaced_sources()?;
+        self.add_untraced_rows(&replaced_rows)?;
         self.add_returning_keys()?;
         self.add_traced_rows()?;
         self.add_rows_of_reused_keys()?;
@@ -79,6 +83,8 @@ impl RedirectFinder<'_> {
         {
             redirects.push(Redirect { table, key: None, scope, causes: Vec::new() });
         }
+        self.found.copies.pass_migration(self.check, replaced_rows)?;
+        self.found.copies.append_redirects(history, &mut redirects);
         Ok(redirects)
     }
 
@@ -131,28 +137,38 @@ impl RedirectFinder<'_> {
         Ok(())
     }
 
-    /// Adds the changed rows without lineage that are not known to have kept their source.
-    fn add_untraced_rows(&mut self) -> Result<()> {
+    /// Adds the changed groups that are not known to have kept a member, and the copies without lineage
+    /// that are removed with their sources. [`UnconfirmedCopies`] has the other copies.
+    fn add_untraced_rows(&mut self, replaced_rows: &BTreeSet<RowId>) -> Result<()> {
         let (check, previous) = (self.check, self.get_previous_version());
-        let replaced_rows = self.list_replaced_sources()?;
-        check.visit_untraced_copies(Some(&replaced_rows), |copy| {
-            if has_same_source(&copy, &replaced_rows) {
+        let plan = check.history.get_plan(check.after, check.version)?;
+        let find_sources =
+            |&table| Some((table, plan.get_data_flow().find_untraced_sources(table)?));
+        let copy_tables = BTreeMap::from_iter(plan.schema().tables.keys().filter_map(find_sources));
+        check.visit_untraced_copies(replaced_rows, |copy| {
+            let sources = copy_tables.get(&copy.row.table);
+            if has_same_source(&copy, replaced_rows) || sources.is_some_and(|it| it.has_ranking) {
                 return Ok(());
             }
             let is_known = copy.old_sources.as_ref().is_some_and(|sets| !sets.is_empty());
             let (mut is_vacated, mut causes) = (copy.is_removed && is_known, Vec::new());
             for source in copy.old_sources.or(copy.new_sources).into_iter().flatten().flatten() {
                 let source = (previous, source);
-                is_vacated = is_vacated && !self.is_moved(&source)?;
+                let remains = check.create_tracer(check.after).read_head_value(&source)?.is_some();
+                is_vacated =
+                    is_vacated && !(remains && sources.is_some()) && !self.is_moved(&source)?;
                 causes.extend(self.list_causes(&source, &source)?);
             }
-            let scope = if is_vacated { RedirectScope::Removed } else { RedirectScope::Writes };
-            self.add_row(copy.row, scope, causes);
+            match (is_vacated, sources) {
+                (true, _) => self.add_row(copy.row, RedirectScope::Removed, causes),
+                (false, None) => self.add_row(copy.row, RedirectScope::Writes, causes),
+                (false, Some(_)) => {}
+            }
             Ok(())
         })
     }
 
-    /// Adds the new copies without lineage under the keys of earlier ones that a commit has written.
+    /// Adds the new rows without lineage under the keys of earlier ones that a commit has written.
     fn add_returning_keys(&mut self) -> Result<()> {
         let ConsequenceCheck { history, before, after, version } = self.check;
         let (plan, position) =
@@ -160,6 +176,10 @@ impl RedirectFinder<'_> {
         let inputs = plan.previous_schema().tables.keys();
         let tables = inputs.flat_map(|&table| plan.get_data_flow().list_untraced_targets(table));
         for table in tables.filter(|&it| plan.schema().get_table(it).is_some()).sorted().dedup() {
+            let scope = match plan.get_data_flow().find_untraced_sources(table) {
+                Some(_) => RedirectScope::Unconfirmed,
+                None => RedirectScope::Writes,
+            };
             let old_rows = before.get_state(version)?.get_base_tree(table);
             for difference in
                 old_rows.diff(history.get_nodes(), &after.get_state(version)?.get_base_tree(table))
@@ -172,7 +192,7 @@ impl RedirectFinder<'_> {
                     .iter()
                     .any(|it| it.has_base_row() && it.stamp.position < before.end_position)
                 {
-                    self.add_row(row, RedirectScope::Writes, Vec::new());
+                    self.add_row(row, scope, Vec::new());
                 }
             }
         }
@@ -232,7 +252,11 @@ impl RedirectFinder<'_> {
     /// Returns whether `source`, whose copy is removed, has another one instead.
     fn is_moved(&self, source: &VersionedRow) -> Result<bool> {
         let ConsequenceCheck { history, before, after, version } = self.check;
-        if self.has_other_key(source)? {
+        let is_vacated =
+            self.found.rows.get(source).is_some_and(|it| it.0 == RedirectScope::Removed);
+        if self.has_other_key(source)?
+            || (self.found.copies.rows.contains(&source.1) && !is_vacated)
+        {
             return Ok(true);
         }
         if self.check.create_tracer(after).read_head_value(source)?.is_none() {

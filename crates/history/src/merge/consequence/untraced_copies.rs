@@ -23,11 +23,10 @@ pub(super) struct UntracedCopy {
 
 impl ConsequenceCheck<'_> {
     /// An update that writes no selecting column leaves each copy with its source. `replaced_rows` are the
-    /// rows of the previous version whose keys have passed to other rows. With them, the copies that may
-    /// have another source are visited too, even if their cells are equal.
+    /// rows of the previous version whose keys have passed to other rows.
     pub(super) fn visit_untraced_copies(
         self,
-        replaced_rows: Option<&BTreeSet<RowId>>,
+        replaced_rows: &BTreeSet<RowId>,
         mut visit: impl FnMut(UntracedCopy) -> Result<()>,
     ) -> Result<()> {
         let Self { history, before, after, version } = self;
@@ -37,43 +36,30 @@ impl ConsequenceCheck<'_> {
         let (plan, previous) = (history.get_plan(after, version)?, SchemaVersion(version.0 - 1));
         let (context, data_flow) = (history.get_context(), plan.get_data_flow());
         let (selecting, mut differences) = (data_flow.list_selecting_columns(), Vec::new());
-        let mut has_changed_copies = false;
-        let mut has_changed_selection = replaced_rows.is_some_and(|rows| !rows.is_empty());
         for table in plan.previous_schema().tables.values() {
             let old_rows = before.get_state(previous)?.get_head_tree(table.id);
             let rows = after.get_state(previous)?.get_head_tree(table.id);
             let columns = table.columns.iter().map(|column| column.id);
             let columns = columns.filter(|&it| selecting.contains(&(table.id, it))).collect_vec();
-            let list_changed_rows = || {
-                let (columns, changes) =
-                    (columns.clone(), diff_rows(history.get_nodes(), table, &old_rows, &rows));
-                changes
-                    .filter_ok(move |change| change.affects_columns(table, &columns))
-                    .map_ok(|change| RowId { table: table.id, key: change.key })
-            };
-            if replaced_rows.is_some() && data_flow.has_selected_copies(table.id) {
-                has_changed_selection |= list_changed_rows().next().transpose()?.is_some();
-            }
             if self.has_changed_base_rows(data_flow.list_untraced_targets(table.id))? {
-                has_changed_copies = true;
-                differences.push(list_changed_rows());
+                let changes = diff_rows(history.get_nodes(), table, &old_rows, &rows)
+                    .filter_ok(move |change| change.affects_columns(table, &columns));
+                differences.push(changes.map_ok(|it| RowId { table: table.id, key: it.key }));
             }
         }
         let (old_passage, passage) =
             (plan.get_passage(context, old_run)?, plan.get_passage(context, run)?);
+        let mut lookups = (!differences.is_empty()).then_some(&old_passage);
         let mut changed_rows = differences.into_iter().flatten();
-        let mut lookups = (has_changed_copies || has_changed_selection).then_some(&old_passage);
         loop {
             let mut sources: Vec<_> = changed_rows.by_ref().take(BATCH_ROW_COUNT).try_collect()?;
-            sources
-                .extend(replaced_rows.filter(|_| lookups.is_some()).into_iter().flatten().cloned());
+            sources.extend(replaced_rows.iter().filter(|_| lookups.is_some()).cloned());
             if sources.is_empty() && lookups.is_none() {
                 return Ok(());
             }
             let mut copies = BTreeMap::<_, [Option<SourceSets>; 2]>::new();
-            let old_copies = old_passage.find_untraced_copies(&sources, None, None)?;
-            let new_copies =
-                passage.find_untraced_copies(&sources, lookups.take(), replaced_rows)?;
+            let old_copies = old_passage.find_untraced_copies(&sources, None)?;
+            let new_copies = passage.find_untraced_copies(&sources, lookups.take())?;
             for (index, found) in [old_copies, new_copies].into_iter().enumerate() {
                 for (row, sets) in found {
                     copies.entry(row).or_default()[index] = Some(sets);
@@ -82,9 +68,7 @@ impl ConsequenceCheck<'_> {
             for (row, [old_sources, new_sources]) in copies {
                 let old_cells = history.get_base_row(before, version, &row)?;
                 let cells = history.get_base_row(after, version, &row)?;
-                let is_reranked = has_changed_selection
-                    && new_sources.as_ref().is_some_and(|sets| sets.is_empty());
-                if old_cells.is_some() && (old_cells != cells || is_reranked) {
+                if old_cells.is_some() && old_cells != cells {
                     let is_removed = cells.is_none();
                     visit(UntracedCopy { row, is_removed, old_sources, new_sources })?;
                 }

@@ -18,13 +18,14 @@ mod retired_sources;
 mod source_changes;
 mod sources;
 mod target_history;
+mod untraced_sources;
 mod violation;
 mod window;
 
 pub(super) use self::affected_keys::AffectedKeys;
 pub(super) use self::key_check::{DELETE_REASON, RowFindings};
 pub(crate) use self::moved_inserts::Instance;
-pub(super) use self::possible_sources::PossibleSources;
+pub(super) use self::path::View;
 pub(super) use self::source_changes::SourceChange;
 pub(crate) use self::target_history::{KeyHistory, TargetHistory};
 pub(super) use self::window::{ReadExtent, find_least_prefix};

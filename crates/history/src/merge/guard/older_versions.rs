@@ -206,6 +206,10 @@ impl<'a> KeyCheck<'a> {
                     && !write.get_stamp().includes(insert.get_stamp())
                     && self.has_same_parents(write.write, insert.get_stamp())?;
             }
+            // A row that has returned because its delete is discarded is no late insert.
+            let mut discarded = older.list_changed_key_writes(write.get_stamp());
+            discarded.retain(|it| !it.is_effective());
+            can_join &= discarded.is_empty() || discarded.iter().any(|it| !it.write.is_delete());
             let lacks_rule = |update: &TargetWrite| {
                 let column = older.find_column(update).and_then(|id| self.table.get_column(id));
                 update.is_effective() && column.is_some_and(|it| it.merge_rule.is_none())

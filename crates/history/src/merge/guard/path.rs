@@ -21,7 +21,7 @@ use crate::stamp::{Stamp, find_heads};
 use crate::{Origin, Result, RowDelta, WriteTarget};
 
 /// Accepts the commits that an author had.
-pub(super) type View<'a> = &'a dyn Fn(&Stamp) -> bool;
+pub(in crate::merge) type View<'a> = &'a dyn Fn(&Stamp) -> bool;
 
 /// The keys that one row has had at one version. It can return to a key many times.
 type KeyHistories = BTreeMap<Key, Arc<KeyHistory>>;
@@ -351,7 +351,8 @@ impl<'a> PathReader<'a> {
             if !seen.is_empty()
                 && seen.iter().all(|it| merged.iter().any(|head| head.stamp == it.stamp))
             {
-                return Ok(!seen[0].is_delete());
+                return Ok(!seen[0].is_delete()
+                    && !self.has_lost_joined_insert(cells.version, &cells.row, &[], view)?);
             }
             match merged[..] {
                 [] if seen.is_empty() => {

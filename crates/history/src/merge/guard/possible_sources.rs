@@ -1,75 +1,66 @@
-//! The conservative rule for a copy without lineage, if no redirect tells whether it has another source.
+//! Compares the possible sources of a copy without lineage between one view and the merged rows.
 //!
-//! A redirect compares the bases before and after one entry. So there is none for a commit that precedes
-//! the upgrade to the written version, and it says nothing about an author whose own late commits were not in the earlier base.
-//! Nor does it outlast the discarding of its cause. In those cases, an unseen change of the
-//! [candidates](Candidates) for the copy's key conflicts. If the key has several, so does any unseen change
-//! that can select another one.
+//! The copy has the same source in both if they agree on every change of the [candidates](Candidates) for its
+//! key and, if the key has several, on every change that can select another one.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::hash::{BuildHasher, RandomState};
+use std::rc::Rc;
 
 use anabranch_migrate::Candidates;
 use anabranch_table::{Key, RowId, SchemaVersion, TableId, TableSchema, diff_rows};
 use itertools::Itertools;
 
+use super::path::View;
 use super::source_changes::{PartialRow, SourceChange, SourcesByVersion};
 use crate::history::get_table;
-use crate::merge::write_check::{TableWrite, WriteCheck};
+use crate::merge::write_check::WriteCheck;
 use crate::stamp::Stamp;
-use crate::timeline::SkippedCopies;
 use crate::{Result, WriteTarget};
 
 /// The version that a migration creates, and a table into which it inserts copies.
 type CopyTable = (SchemaVersion, TableId);
 
-/// Finds the changes of the possible sources of copies. For each table, it scans the log once, and the
-/// candidates at most once.
-pub(in crate::merge) struct PossibleSources<'a> {
+/// Finds the changes of the possible sources of copies. For each table, it reads the candidates at most once.
+pub(super) struct PossibleSources<'a> {
     check: &'a WriteCheck<'a>,
-    /// The authors had every commit below this position.
-    first_position: u64,
     sources: BTreeMap<CopyTable, SourcesByVersion>,
-    changes: BTreeMap<CopyTable, Vec<SourceChange>>,
+    /// A position, and the changes from there on.
+    changes: BTreeMap<CopyTable, (u64, Rc<[SourceChange]>)>,
     indexes: BTreeMap<CopyTable, Option<CandidateIndex>>,
 }
 
+/// A base row that a migration may have copied without lineage, and the changes of its possible sources.
+pub(super) struct UntracedCopy {
+    table: CopyTable,
+    /// The cells of its key, if the candidates for that are known.
+    key: Option<PartialRow>,
+    changes: Rc<[SourceChange]>,
+    /// Whether the merged base lacks the row.
+    pub is_absent: bool,
+}
+
 impl<'a> PossibleSources<'a> {
-    pub fn new(check: &'a WriteCheck<'a>, first_position: u64) -> Result<Self> {
+    pub fn new(check: &'a WriteCheck<'a>) -> Result<Self> {
         let (rows, mut sources) = (check.rows, BTreeMap::new());
-        // An author's own late commit follows an unseen one only if the author's ancestors have a gap.
-        let may_lack_redirects = check.entry.commits.iter().any(|it| it.ancestors.is_sparse())
-            || !rows
-                .reader
-                .list_key_change_tables(first_position, &SkippedCopies::None)?
-                .is_empty();
         for version in (2..=rows.version.0).map(SchemaVersion) {
-            if may_lack_redirects || first_position <= rows.branch.get_first_position(rows.version)
-            {
-                let plan = rows.history.get_plan(rows.branch, version)?;
-                for &table in plan.schema().tables.keys() {
-                    let Some(mut found) = plan.get_data_flow().find_untraced_sources(table) else {
-                        continue;
-                    };
-                    let by_version: &mut SourcesByVersion =
-                        sources.entry((version, table)).or_default();
-                    for older in (1..version.0).rev().map(SchemaVersion) {
-                        by_version.insert(older, found.clone());
-                        if older.0 > 1 {
-                            let plan = rows.history.get_plan(rows.branch, older)?;
-                            found = plan.get_data_flow().trace_sources(found);
-                        }
+            let plan = rows.history.get_plan(rows.branch, version)?;
+            for &table in plan.schema().tables.keys() {
+                let Some(mut found) = plan.get_data_flow().find_untraced_sources(table) else {
+                    continue;
+                };
+                let by_version: &mut SourcesByVersion =
+                    sources.entry((version, table)).or_default();
+                for older in (1..version.0).rev().map(SchemaVersion) {
+                    by_version.insert(older, found.clone());
+                    if older.0 > 1 {
+                        let plan = rows.history.get_plan(rows.branch, older)?;
+                        found = plan.get_data_flow().trace_sources(found);
                     }
                 }
             }
         }
-        Ok(Self {
-            check,
-            first_position,
-            sources,
-            changes: BTreeMap::new(),
-            indexes: BTreeMap::new(),
-        })
+        Ok(Self { check, sources, changes: BTreeMap::new(), indexes: BTreeMap::new() })
     }
 
     /// Returns the tables of the merged version that may have copies without lineage.
@@ -87,86 +78,122 @@ impl<'a> PossibleSources<'a> {
         Ok(tables)
     }
 
-    /// If the author of `write` may have had a copy of another row where the merged `row` of `version` comes from,
-    /// returns the written keys and cells that cause that.
-    pub fn find_causes(
+    /// Returns the copies that the merged base row `row` is or comes from, with the changes at
+    /// `first_position` or later.
+    pub(super) fn list_copies(
         &mut self,
-        version: SchemaVersion,
         row: &RowId,
-        write: TableWrite,
-    ) -> Result<Option<Vec<WriteTarget>>> {
-        let mut causes = self.find_causes_at(version, row, write)?;
-        for source in self.check.rows.list_exact_sources(version, row)? {
-            if causes.is_none() {
-                causes = self.find_causes(SchemaVersion(version.0 - 1), &source, write)?;
-            }
-        }
-        Ok(causes)
+        first_position: u64,
+    ) -> Result<Vec<UntracedCopy>> {
+        let rows = self.check.rows;
+        let is_absent = rows.history.get_base_row(rows.branch, rows.version, row)?.is_none();
+        self.list_copies_at(rows.version, row, is_absent, first_position)
     }
 
-    /// Like [`Self::find_causes`], for the migration to `version` alone.
-    fn find_causes_at(
+    fn list_copies_at(
         &mut self,
         version: SchemaVersion,
         row: &RowId,
-        write: TableWrite,
-    ) -> Result<Option<Vec<WriteTarget>>> {
-        let (check, rows, copies) = (self.check, self.check.rows, (version, row.table));
-        let Some(sources) = self.sources.get(&copies) else { return Ok(None) };
-        let changes = match self.changes.entry(copies) {
-            btree_map::Entry::Occupied(entry) => entry.into_mut(),
-            btree_map::Entry::Vacant(entry) => {
-                entry.insert(check.scan_changes(sources, self.first_position)?)
+        is_absent: bool,
+        first_position: u64,
+    ) -> Result<Vec<UntracedCopy>> {
+        let (check, table, mut copies) = (self.check, (version, row.table), Vec::new());
+        if let Some(sources) = self.sources.get(&table) {
+            let (position, changes) = self.changes.entry(table).or_insert((u64::MAX, [].into()));
+            if first_position < *position {
+                // The scanned part of the log at least doubles, so that all scans take linear time.
+                let length = check.entry.first_position.saturating_sub(*position);
+                *position = first_position.min(position.saturating_sub(length));
+                *changes = check.scan_changes(sources, *position)?.into();
             }
-        };
-        let view = |stamp: &Stamp| write.1.stamp.includes(stamp);
-        let find_change = |is_included: &dyn Fn(&SourceChange) -> bool| {
-            let changes = changes.iter().filter(|it| is_included(it));
-            let (seen, unseen): (Vec<_>, Vec<_>) = changes.partition(|it| view(&it.stamp));
-            // An amendment can end the redirect of one entry after another has selected a third row.
-            let has_ended_redirect = unseen.iter().any(|it| it.is_amendment)
-                && !unseen.iter().map(|it| it.redirect_position).all_equal();
-            let last_seen_position = seen.iter().map(|it| it.stamp.position).max();
-            let lacks_redirect = |it: &&SourceChange| {
-                has_ended_redirect || it.redirect_position <= last_seen_position
-            };
-            check.find_unseen_change(unseen.into_iter().filter(lacks_redirect), write)
-        };
-        let (any_causes, previous) =
-            (find_change(&|it| !it.is_additive)?, SchemaVersion(version.0 - 1));
-        let Some(candidates) = &sources[&previous].candidates else { return Ok(any_causes) };
-        if any_causes.is_none() && find_change(&|_| true)?.is_none() {
-            return Ok(None);
+            let changes = Rc::clone(changes);
+            let has_candidates = sources[&SchemaVersion(version.0 - 1)].candidates.is_some();
+            if !changes.is_empty() {
+                let key = if has_candidates { self.read_key_cells(version, row)? } else { None };
+                copies.push(UntracedCopy { table, key, changes, is_absent });
+            }
         }
+        for source in check.rows.list_exact_sources(version, row)? {
+            let previous = SchemaVersion(version.0 - 1);
+            copies.extend(self.list_copies_at(previous, &source, is_absent, first_position)?);
+        }
+        Ok(copies)
+    }
 
+    /// Returns the cells from which the key of the base row `row` is derived, unless they are unavailable.
+    fn read_key_cells(&self, version: SchemaVersion, row: &RowId) -> Result<Option<PartialRow>> {
+        let rows = self.check.rows;
         let schema = rows.history.get_schema(rows.branch, version)?;
         let table = get_table(&schema, row.table)?;
-        let mut copy = PartialRow::new();
-        copy.extend(table.primary_key.iter().copied().zip(table.decode_key(&row.key)?));
-        if table.content_key.is_some() {
-            rows.branch.require_held_unless_retired(version)?;
-            let is_held = rows.branch.versions.contains_key(&version);
-            let cells = is_held.then(|| rows.history.get_base_row(rows.branch, version, row));
-            let Some(cells) = cells.transpose()?.flatten() else { return Ok(any_causes) };
-            copy.extend(table.columns.iter().map(|column| column.id).zip(cells));
+        if table.content_key.is_none() {
+            let cells = table.primary_key.iter().copied().zip(table.decode_key(&row.key)?);
+            return Ok(Some(cells.collect()));
         }
-        let own_causes = find_change(&|it| it.is_changing_candidates(sources, &copy))?;
+        rows.branch.require_held_unless_retired(version)?;
+        let is_held = rows.branch.versions.contains_key(&version);
+        let cells = is_held.then(|| rows.history.get_base_row(rows.branch, version, row));
+        let columns = table.columns.iter().map(|column| column.id);
+        Ok(cells.transpose()?.flatten().map(|cells| columns.zip(cells).collect()))
+    }
+
+    fn is_changing_candidates(&self, copy: &UntracedCopy, change: &SourceChange) -> bool {
+        let sources = &self.sources[&copy.table];
+        copy.key.as_ref().is_some_and(|key| change.is_changing_candidates(sources, key))
+    }
+
+    /// Returns the commits with a change that can give `copy` another source.
+    pub(super) fn list_changing_commits<'c>(&self, copy: &'c UntracedCopy) -> Vec<&'c Stamp> {
+        let changes = copy.changes.iter();
+        let changes = changes.filter(|it| !it.is_additive || self.is_changing_candidates(copy, it));
+        changes.map(|change| &change.stamp).collect()
+    }
+
+    /// If `copy` may have another source in `view`, which has the commits of `author`, returns the written
+    /// keys and cells that cause that.
+    pub(super) fn find_difference(
+        &mut self,
+        copy: &UntracedCopy,
+        author: &Stamp,
+        view: View,
+    ) -> Result<Option<Vec<WriteTarget>>> {
+        let (check, changes) = (self.check, copy.changes.iter());
+        let any_causes =
+            check.find_unseen_change(changes.clone().filter(|it| !it.is_additive), author, view)?;
+        let (sources, previous) = (&self.sources[&copy.table], SchemaVersion(copy.table.0.0 - 1));
+        // A delete of a copy merges with the delete of its source. Any other source may get another key.
+        let has_only_deletes = |is_included: &dyn Fn(&SourceChange) -> bool| -> Result<bool> {
+            let others = changes.clone().filter(|it| !it.is_delete && is_included(it));
+            Ok(check.find_unseen_change(others, author, view)?.is_none())
+        };
+        let Some((key, candidates)) = copy.key.as_ref().zip(sources[&previous].candidates.as_ref())
+        else {
+            let is_deleted = copy.is_absent
+                && !sources[&previous].has_ranking
+                && has_only_deletes(&|it| !it.is_additive)?;
+            return Ok(any_causes.filter(|_| !is_deleted));
+        };
+        let own_changes = changes.clone().filter(|it| self.is_changing_candidates(copy, it));
+        let own_causes = check.find_unseen_change(own_changes, author, view)?;
         if own_causes.is_none() && any_causes.is_none() {
             return Ok(None);
         }
-        let index = match self.indexes.entry(copies) {
+        let has_deleted_candidates = copy.is_absent
+            && own_causes.is_some()
+            && has_only_deletes(&|it| self.is_changing_candidates(copy, it))?;
+        let index = match self.indexes.entry(copy.table) {
             btree_map::Entry::Occupied(entry) => entry.into_mut(),
             btree_map::Entry::Vacant(entry) => {
                 entry.insert(CandidateIndex::build(check, previous, candidates)?)
             }
         };
-        let Some(row_count) = index.as_ref().and_then(|it| it.count_equal_rows(candidates, &copy))
-        else {
-            return Ok(own_causes.or(any_causes));
+        let row_count = index.as_ref().and_then(|it| it.count_equal_rows(candidates, key));
+        let Some(row_count) = row_count.filter(|_| !copy.is_absent) else {
+            let is_deleted = has_deleted_candidates && row_count == Some(0);
+            return Ok(own_causes.or(any_causes).filter(|_| !is_deleted));
         };
         // A group is the same row while one of its members is unchanged.
-        let unseen = changes.iter().filter(|it| !view(&it.stamp));
-        let changed_count: Option<usize> = unseen.map(|it| it.count_members(sources, &copy)).sum();
+        let unseen = changes.filter(|it| !view(&it.stamp));
+        let changed_count: Option<usize> = unseen.map(|it| it.count_members(sources, key)).sum();
         Ok(own_causes.filter(|_| changed_count.is_none_or(|count| count >= row_count)))
     }
 }

@@ -7,11 +7,11 @@ use anabranch_migrate::{Candidates, UntracedSources};
 use anabranch_table::{ColumnId, RowId, SchemaVersion, TableId, TableSchema, Value};
 use itertools::{Either, Itertools};
 
-use super::path::{Cells, PathReader};
+use super::path::{Cells, PathReader, View};
 use super::retired_sources::RetiredSources;
 use crate::history::get_table;
 use crate::merge::visit_entries;
-use crate::merge::write_check::{TableWrite, WriteCheck};
+use crate::merge::write_check::WriteCheck;
 use crate::stamp::Stamp;
 use crate::{Entry, Result, RowDelta, RowWrite, TableWrites, WriteTarget};
 
@@ -24,13 +24,11 @@ pub(super) type PartialRow = BTreeMap<ColumnId, Value>;
 /// One commit's write to a row, its bulk write to a table, or its amendment of either.
 pub(in crate::merge) struct SourceChange {
     pub(super) stamp: Stamp,
-    pub(super) is_amendment: bool,
+    is_amendment: bool,
     /// Whether it only inserts a row that displaces no other.
     pub(super) is_additive: bool,
     /// Whether it only deletes a row.
-    is_delete: bool,
-    /// The first position of its entry, if that entry has redirects for the merged version.
-    pub(super) redirect_position: Option<u64>,
+    pub(super) is_delete: bool,
     version: SchemaVersion,
     table: TableId,
     /// The selecting columns that it updates. A structural write has none.
@@ -83,20 +81,17 @@ impl SourceChange {
 }
 
 impl WriteCheck<'_> {
-    /// Returns the keys and cells of the first of `changes` that has another status for the author of `write`.
+    /// Returns the keys and cells of the first of `changes` that has another status in `view`, which has
+    /// the commits of `author`.
     pub(in crate::merge) fn find_unseen_change<'c>(
         &self,
         changes: impl Iterator<Item = &'c SourceChange>,
-        write: TableWrite,
+        author: &Stamp,
+        view: View,
     ) -> Result<Option<Vec<WriteTarget>>> {
-        let author = &write.1.stamp;
-        let (view, retired_sources) =
-            (|stamp: &Stamp| author.includes(stamp), &RetiredSources::default());
-        let (rows, paths) = (self.rows, PathReader::for_author(self.rows, retired_sources, author));
+        let (rows, retired_sources) = (self.rows, &RetiredSources::default());
+        let paths = PathReader::for_author(rows, retired_sources, author);
         for change in changes.filter(|it| !view(&it.stamp)) {
-            if self.is_acknowledged(&change.stamp, write)? {
-                continue;
-            }
             let &SourceChange { version, table, ref columns, .. } = change;
             let schema = rows.history.get_schema(rows.branch, version)?;
             // A row that returns as the author had it can have lost an update while it was absent.
@@ -114,7 +109,7 @@ impl WriteCheck<'_> {
             for row in changed_rows {
                 let cells = Cells { version, row: row?, columns: columns.clone() };
                 let mut writes = paths.list_writes(&cells)?;
-                writes.retain(|write| write.differs_in(&view));
+                writes.retain(|write| write.differs_in(view));
                 if !writes.is_empty() {
                     return Ok(Some(writes.into_iter().map(|write| write.target).collect()));
                 }
@@ -173,8 +168,6 @@ impl WriteCheck<'_> {
         changes: &mut Vec<SourceChange>,
     ) -> Result<()> {
         let rows = self.rows;
-        let is_late = entry.first_position >= rows.branch.get_first_position(rows.version)
-            && entry.upgrades.iter().all(|file| file.version != rows.version);
         for (stamp, commit) in entry.list_stamped_commits() {
             for (index, changeset) in commit.list_affected_changesets().enumerate() {
                 let (version, is_amendment) = (changeset.version, index >= commit.changesets.len());
@@ -183,15 +176,16 @@ impl WriteCheck<'_> {
                 for &(table, ref writes) in &changeset.tables {
                     let Some(selecting) = sources.tables.get(&table) else { continue };
                     let selecting = Vec::from_iter(selecting.iter().copied());
-                    let mut add_change = |columns, changed_rows, delta: Option<&RowDelta>| {
+                    let mut add_change = |columns, changed_rows, write: Option<&RowWrite>| {
+                        let delta = write.filter(|it| !it.kind.is_key_update()).map(|it| &it.delta);
+                        let is_delete = matches!(delta, Some(RowDelta::Delete(_))) && !is_amendment;
                         changes.push(SourceChange {
                             stamp: stamp.clone(),
                             is_amendment,
-                            is_delete: matches!(delta, Some(RowDelta::Delete(_))) && !is_amendment,
+                            is_delete,
                             is_additive: matches!(delta, Some(RowDelta::Insert(_)))
                                 && !is_amendment
                                 && !sources.displacing_tables.contains(&table),
-                            redirect_position: is_late.then_some(entry.first_position),
                             version,
                             table,
                             columns,
@@ -211,11 +205,7 @@ impl WriteCheck<'_> {
                         if write.is_structural() || !columns.is_empty() {
                             let states = list_states(get_table(&schema, table)?, write, sources)?;
                             let row = RowId { table, key: write.key.clone() };
-                            add_change(
-                                columns,
-                                ChangedRows::Listed(row, states),
-                                Some(&write.delta),
-                            )?;
+                            add_change(columns, ChangedRows::Listed(row, states), Some(write))?;
                         }
                     }
                 }

@@ -47,7 +47,8 @@ impl<'a> TargetWrite<'a> {
         self.is_effective_in(|stamp| author.includes(stamp))
     }
 
-    fn is_effective_in(&self, has_seen: impl Fn(&Stamp) -> bool) -> bool {
+    /// Returns whether the write is in effect for an author who had the commits that `has_seen` accepts.
+    pub fn is_effective_in(&self, has_seen: impl Fn(&Stamp) -> bool) -> bool {
         Witness::from(*self).get_status(has_seen) != WriteStatus::Retracted
     }
 }

@@ -48,12 +48,10 @@ impl World {
         commits: CommitSet,
         conflict: &Conflict,
     ) -> Option<&'static str> {
-        let has_migration = |migration| self.oracle.migrations.contains(&migration);
-        if !conflict.consequences.is_empty()
-            && [Migration::Cleanup, Migration::Ranking, Migration::Keep]
-                .into_iter()
-                .any(has_migration)
-        {
+        let can_drop_rows = |it: &Migration| {
+            matches!(it, Migration::Cleanup | Migration::Ranking(_) | Migration::Keep)
+        };
+        if !conflict.consequences.is_empty() && self.oracle.migrations.iter().any(can_drop_rows) {
             // The engine compares the rows before and after each merge, and not with those of the publication.
             return Some("a row that a migration drops");
         }

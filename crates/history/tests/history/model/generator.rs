@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
-use super::migration::Migration;
+use super::migration::{Migration, Selection};
 use super::schema::Name;
 use super::statements::{StatementGenerator, StatementKind};
 use super::world::{Policy, Remote, Replica, State, Statement, World};
@@ -38,6 +38,8 @@ pub struct Mix {
     pub value_count: i64,
     initial_row_count: usize,
     migrations: &'static [Migration],
+    /// If there are any, each history has a [`Migration::Ranking`] with one of them.
+    selections: &'static [Selection],
     branch_counts: &'static [usize],
     tables: &'static [(Name, u32)],
     statements: &'static [(StatementKind, u32)],
@@ -58,6 +60,7 @@ impl Mix {
             value_count: 2,
             initial_row_count: 2,
             migrations: &Migration::ALL,
+            selections: &[],
             branch_counts: &[1, 1, 2, 3],
             tables: &[
                 ("issue", 5), ("comment", 4), ("link", 2), ("event", 2), ("note", 2),
@@ -84,6 +87,7 @@ impl Mix {
             value_count: 8,
             initial_row_count: 8,
             migrations: &[Migration::Rekey, Migration::Keep, Migration::Backfill],
+            selections: &[],
             branch_counts: &[1],
             tables: &[("issue", 9), ("comment", 6), ("link", 1), ("event", 3), ("note", 1)],
             statements: &[(Insert, 35), (Update, 40), (Increment, 10), (Claim, 12), (Delete, 3)],
@@ -146,6 +150,25 @@ impl Mix {
         }
     };
 
+    /// An early ranking, late commits that change it, and newer writes and references to its copies.
+    #[rustfmt::skip]
+    pub const RANKINGS: Self = {
+        use {Action::*, Selection::*, StatementKind::*};
+        Self {
+            key_count: 5,
+            initial_row_count: 3,
+            migrations: &[Migration::KeyUpdate, Migration::Rekey, Migration::Backfill, Migration::Cleanup],
+            selections: &[Window, Union, Limit, Comparison, Join, Filter],
+            tables: &[("issue", 6), ("comment", 1), ("ranking", 6), ("pin", 4)],
+            statements: &[(Insert, 8), (Update, 10), (Delete, 3), (Reinsert, 2), (Rekey, 1), (Swap, 2)],
+            actions: &[
+                (Commit, 42), (Sync, 8), (Pull, 3), (Push, 12), (DelayPush, 2), (DeliverPush, 2),
+                (Revert, 10), (Copy, 2), (Merge, 5), (Publish, 10), (Upgrade, 6),
+            ],
+            ..Self::HOSTILE
+        }
+    };
+
     /// Only childless inserts into an `ON DUPLICATE KEEP` table.
     pub const DUPLICATES: Self = Self {
         key_count: 1_000_000,
@@ -177,11 +200,18 @@ impl Generator {
         let migration_count = *[0, 1, 1, 2, 2].choose(&mut random).unwrap();
         let mut migrations =
             mix.migrations.sample(&mut random, migration_count).copied().collect_vec();
+        if let Some(&selection) = mix.selections.choose(&mut random) {
+            migrations.truncate(migration_count / 2);
+            let index = random.random_range(0..=migrations.len());
+            migrations.insert(index, Migration::Ranking(selection));
+        }
         if migrations.contains(&Migration::Rekey) {
             migrations.retain(|&migration| migration != Migration::KeyUpdate);
         }
-        // The engine keeps a ranked copy if a converted key hides a late key change. The oracle has no such rule.
-        if let [Migration::KeyUpdate | Migration::Rekey, Migration::Ranking] = migrations[..] {
+        // Only the mixes with `selections` have a ranking behind a converted key.
+        if let [Migration::KeyUpdate | Migration::Rekey, Migration::Ranking(_)] = migrations[..]
+            && mix.selections.is_empty()
+        {
             migrations.reverse();
         }
         let keeps_duplicates = !migrations.contains(&Migration::Keep) && random.random_bool(0.7);
@@ -191,8 +221,10 @@ impl Generator {
             .tables
             .iter()
             .map(|&(name, weight)| (name, weight * [1, 1, 6].choose(&mut random).unwrap()));
+        let mut world = World::new(&migrations, keeps_duplicates, bulk_row_count);
+        world.allows_unproved_sources = !mix.selections.is_empty();
         Self {
-            world: World::new(&migrations, keeps_duplicates, bulk_row_count),
+            world,
             tables: tables.collect(),
             seed,
             mix,

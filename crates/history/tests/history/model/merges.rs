@@ -2,7 +2,7 @@
 
 use anabranch_history::resolve::ResolveOptions;
 use anabranch_history::{
-    Commit, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Side, Timeline,
+    Commit, ConflictKind, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Side, Timeline,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -34,6 +34,8 @@ impl Merge {
 /// Why a resolution has no result that the oracle can merge.
 enum Stop {
     Refusal,
+    /// A key may still belong to another row after the losing side's writes are discarded.
+    UnprovedSource,
     /// The choice accepts that a migration drops a row, for which the oracle has no rule.
     AcceptedLoss,
 }
@@ -97,7 +99,12 @@ impl World {
             MergeOutcome::Merged(merged) => merged,
             MergeOutcome::Conflicted(result) => {
                 self.trace.push(format!("  stopped: {}", result.conflicts[0].message));
-                return Err(Stop::Refusal);
+                return Err(match result.conflicts[0].kind {
+                    ConflictKind::UntracedMove if self.allows_unproved_sources => {
+                        Stop::UnprovedSource
+                    }
+                    _ => Stop::Refusal,
+                });
             }
             MergeOutcome::Unchanged => panic!("a merge with conflicts changes nothing"),
         };
@@ -165,6 +172,10 @@ impl World {
                     "{winner:?} cannot win a {command} although it has the newest version"
                 );
                 self.count_event(&format!("stops of {winner:?} in a {command}"));
+            }
+            if matches!(result, Err(Stop::UnprovedSource)) {
+                assert!(winner == merge.incoming_side, "the target cannot win a {command}");
+                self.count_event(&format!("stops of {winner:?} in a {command} at a copy"));
             }
             results.extend(result.map(|replica| (Policy::Side(winner), replica)));
         }

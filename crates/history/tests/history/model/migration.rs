@@ -20,10 +20,82 @@ pub enum Migration {
     Backfill,
     /// Deletes the closed issues.
     Cleanup,
-    /// Copies the second issue of each title.
-    Ranking,
+    /// Copies at most one issue of each title, without lineage.
+    Ranking(Selection),
     /// Adds up the views of each title.
     Summary,
+}
+
+/// How [`Migration::Ranking`] selects its issues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Selection {
+    /// The second of each title, by a window function.
+    Window,
+    /// The same, in a compound query.
+    Union,
+    /// The second of the title 0, by `LIMIT`.
+    Limit,
+    /// The one with the greatest code of each title, by `NOT EXISTS`.
+    Comparison,
+    /// The one that has the first comment among those of its title.
+    Join,
+    /// Each one whose code equals its title, if that is not closed.
+    Filter,
+}
+
+impl Selection {
+    /// Returns a query of the title and the owner of each selected issue, and a zero.
+    fn format_query(self) -> String {
+        let rank = |order: &str, source: &str, position: usize| {
+            format!(
+                "SELECT title, owner, 0 FROM (SELECT title, owner, row_number() OVER
+                   (PARTITION BY title ORDER BY {order}) AS position FROM {source})
+                 WHERE position = {position}"
+            )
+        };
+        let second = rank("priority, code", "issue", 2);
+        match self {
+            Self::Window => second,
+            Self::Union => format!(
+                "SELECT * FROM ({second} AND title = 0 UNION ALL {second} AND title <> 0)"
+            ),
+            Self::Limit => {
+                "SELECT 0, owner, 0 FROM issue WHERE title = 0 ORDER BY priority, code LIMIT 1 OFFSET 1".into()
+            }
+            Self::Comparison => "SELECT title, owner, 0 FROM (SELECT * FROM issue) own WHERE NOT EXISTS
+                (SELECT 1 FROM issue other WHERE other.title = own.title AND other.code > own.code)"
+                .into(),
+            Self::Join => rank("comment.id", "issue JOIN comment ON issue_id = issue.id", 1),
+            Self::Filter => "SELECT title, owner, 0 FROM (SELECT * FROM issue)
+                WHERE code = title AND is_closed = 0"
+                .into(),
+        }
+    }
+
+    fn select_issues(self, rows: &Rows) -> Vec<(&Address, &Values)> {
+        let issues = select_rows(rows, "issue");
+        let ranked = issues.sorted_by_key(|(_, it)| (it["priority"], it["code"])).collect_vec();
+        let groups = ranked.iter().copied().into_group_map_by(|it| it.1["title"]).into_values();
+        match self {
+            Self::Window | Self::Union => groups.filter_map(|it| it.get(1).copied()).collect(),
+            Self::Limit => {
+                Vec::from_iter(ranked.into_iter().filter(|it| it.1["title"] == Some(0)).nth(1))
+            }
+            Self::Comparison => {
+                groups.filter_map(|it| it.into_iter().max_by_key(|it| it.1["code"])).collect()
+            }
+            Self::Join => {
+                let find_issue = |(_, comment): (_, &Values)| {
+                    ranked.iter().copied().find(|it| it.1["id"] == comment["issue_id"])
+                };
+                let commented = select_rows(rows, "comment").filter_map(find_issue);
+                commented.unique_by(|it| it.1["title"]).collect()
+            }
+            Self::Filter => (ranked.into_iter())
+                .filter(|(_, it)| it["code"] == it["title"] && it["is_closed"] == Some(0))
+                .collect(),
+        }
+    }
 }
 
 /// One row that a migration produces. A column with the name of a source column is a copy of it.
@@ -89,7 +161,7 @@ impl Migration {
         Self::Keep,
         Self::Backfill,
         Self::Cleanup,
-        Self::Ranking,
+        Self::Ranking(Selection::Window),
         Self::Summary,
     ];
 
@@ -126,15 +198,12 @@ impl Migration {
                     .into()
             }
             Self::Cleanup => "DELETE FROM issue WHERE is_closed <> 0;".into(),
-            Self::Ranking => {
+            Self::Ranking(selection) => {
                 let references = vec![ForeignKey::new("ranking_id", "ranking")];
                 let pin = Table { references, ..Table::new("pin", &["id", "ranking_id"]) };
                 create_table(Table::new("ranking", &["id", "owner", "body"]))
                     + &create_table(pin)
-                    + "INSERT INTO ranking SELECT title, owner, 0 FROM (
-                         SELECT title, owner,
-                           row_number() OVER (PARTITION BY title ORDER BY priority, code) AS position
-                         FROM issue) WHERE position = 2;"
+                    + &format!("INSERT INTO ranking {};", selection.format_query())
             }
             Self::Summary => {
                 let rules = [("votes", Rule::Sum)].into();
@@ -147,10 +216,6 @@ impl Migration {
     /// Returns the result of the migration on `rows`, which have `schema`.
     pub fn transform_rows(self, schema: &Schema, rows: &Rows) -> Vec<Output> {
         let issues = || select_rows(rows, "issue");
-        let group_by_title = || {
-            let groups = issues().into_group_map_by(|(_, values)| values["title"]);
-            groups.into_iter().sorted()
-        };
         let mut outputs = copy_rows(rows);
         match self {
             Self::KeyUpdate | Self::Rekey => {
@@ -177,19 +242,15 @@ impl Migration {
                 }
             }
             Self::Cleanup => return delete_closed_issues(schema, rows),
-            Self::Ranking => {
-                for (title, mut members) in group_by_title() {
-                    members.sort_by_key(|(_, values)| (values["priority"], values["code"]));
-                    outputs.extend(members.get(1).map(|(address, values)| Output {
-                        table: "ranking",
-                        values:
-                            [("id", title), ("owner", values["owner"]), ("body", Some(0))].into(),
-                        source: Some(**address),
-                    }));
+            Self::Ranking(selection) => {
+                for (address, values) in selection.select_issues(rows) {
+                    let cells = [("id", values["title"]), ("owner", values["owner"])];
+                    let values = cells.into_iter().chain([("body", Some(0))]).collect();
+                    outputs.push(Output { table: "ranking", values, source: Some(*address) });
                 }
             }
             Self::Summary => {
-                for (title, members) in group_by_title() {
+                for (title, members) in issues().into_group_map_by(|(_, it)| it["title"]) {
                     let votes = members.iter().map(|(_, values)| values["views"]).sum();
                     let values = [("id", title), ("votes", votes), ("body", Some(0))].into();
                     outputs.push(Output { table: "summary", values, source: None });

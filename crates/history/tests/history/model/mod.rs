@@ -3,7 +3,7 @@
 //!
 //! `ANABRANCH_ORACLE_SEEDS` selects the seeds, as in `7,100..200`. `ANABRANCH_ORACLE_ACTION_COUNT` sets the
 //! length of a history, and `ANABRANCH_ORACLE_THREAD_COUNT` the parallelism. The first failing histories are
-//! minimized and printed.
+//! minimized and printed, as many as `ANABRANCH_ORACLE_PRINTED_COUNT` says.
 
 mod agreement;
 mod checker;
@@ -34,12 +34,8 @@ use self::world::{Statistics, World};
 const EXPECTED_FAILURES: &[(Mix, u64, &str)] = &[
     (Mix::HOSTILE, 2200, "the engine has a false Migration conflict in a reordered log"),
     (Mix::HOSTILE, 2548, "Ours cannot win a pull although it has the newest version"),
-    (Mix::HOSTILE, 10645, "Theirs cannot win a branch merge although it has the newest version"),
     (Mix::HOSTILE, 15456, "the engine has a false Moved conflict in a branch merge"),
     (Mix::HOSTILE, 33892, "the engine has a false ReusedKey conflict in a push"),
-    (Mix::HOSTILE, 71452, "the engine misses a conflict of the rule 'migration'"),
-    (Mix::HOSTILE, 75029, "the engine misses a conflict of the rule 'base row'"),
-    (Mix::HOSTILE, 307196, "the engine misses a conflict of the rule 'reference'"),
     (Mix::RESOLUTIONS, 17702, "the engine has a false Cell conflict in a push"),
 ];
 
@@ -118,6 +114,8 @@ fn run_histories(mix: Mix, seeds: Range<u64>) {
     let seeds = read_variable("ANABRANCH_ORACLE_SEEDS")
         .map_or_else(|| seeds.filter(is_passing).collect(), parse_seeds);
     let action_count = read_variable("ANABRANCH_ORACLE_ACTION_COUNT").unwrap_or(ACTION_COUNT);
+    let max_printed_count =
+        read_variable("ANABRANCH_ORACLE_PRINTED_COUNT").unwrap_or(MAX_PRINTED_FAILURE_COUNT);
     let (steps, results) =
         ((0..action_count).collect_vec(), Mutex::new((Statistics::new(), Vec::new())));
     let (seed_count, seeds) = (seeds.len(), Mutex::new(seeds.into_iter()));
@@ -133,7 +131,7 @@ fn run_histories(mix: Mix, seeds: Range<u64>) {
                 failures.extend(kind.clone().map(|kind| (kind, seed)));
                 failures.len()
             };
-            if let Some(kind) = kind.filter(|_| failure_count <= MAX_PRINTED_FAILURE_COUNT) {
+            if let Some(kind) = kind.filter(|_| failure_count <= max_printed_count) {
                 println!("\n{}", describe_failure(seed, &mix, steps.clone(), &kind));
             }
         }
@@ -174,6 +172,11 @@ fn short_windows_match_the_oracle() {
 #[test]
 fn late_moves_match_the_oracle() {
     run_histories(Mix::LATE_MOVES, 0..300);
+}
+
+#[test]
+fn rankings_match_the_oracle() {
+    run_histories(Mix::RANKINGS, 0..600);
 }
 
 #[test]

@@ -104,9 +104,37 @@ super::pin_histories! {
         HOSTILE 302155 [2, 8, 32, 36, 40, 42, 47];
 }
 
-// An open difference, which `journal/bug-open-oracle-histories.md` describes.
 super::pin_histories! {
-    #[should_panic(expected = "the engine misses a conflict of the rule 'undone'")]
+    reference_conflicts_with_a_late_insert_of_its_own_batch:
+        HOSTILE 307196 [0, 3, 14, 16, 20, 25, 27];
+    delete_conflicts_with_an_equal_source_behind_a_union:
+        RANKINGS 515 [1, 5, 14, 16];
+    update_conflicts_with_an_equal_source_behind_a_union:
+        RANKINGS 210 [0, 21, 22, 25];
+    reference_conflicts_with_an_equal_source_behind_a_union:
+        RANKINGS 473 [8, 9, 18, 25];
+    reference_conflicts_with_the_revert_that_selects_an_equal_source:
+        RANKINGS 357 [13, 15, 17, 26, 28];
+}
+
+super::pin_histories! {
     choice_keeps_a_moved_copy_against_a_concurrent_revert:
         HOSTILE 200306 [6, 7, 14, 15, 21, 41, 47, 48, 49, 50, 53, 55, 61, 63, 65, 76, 81, 82, 87, 91, 92, 101, 105];
+    branch_merge_keeps_a_moved_copy_against_a_concurrent_revert:
+        HOSTILE 201379 [7, 9, 18, 45, 47, 54, 59, 61, 63, 64, 65, 66, 68, 71, 72, 74, 75, 82];
+    choice_that_keeps_another_copy_is_no_revert_of_a_moved_row:
+        HOSTILE 201175 [1, 6, 9, 22, 25, 31, 35, 37, 38, 43, 45, 49, 50, 51, 65, 66, 69, 75, 78, 84, 115];
+    renumbering_does_not_restore_a_reverted_delete:
+        RESOLUTIONS 210166 [
+            2, 8, 11, 12, 15, 19, 20, 27, 29, 31, 34, 35, 42, 45, 48, 50, 51, 53, 54, 65, 86, 87, 89, 92, 93, 107,
+            108, 111, 112,
+        ];
+    bulk_child_conflicts_with_the_discarding_of_one_joined_insert:
+        RESOLUTIONS 210792 [3, 13, 14, 16, 21, 23, 28, 41, 47, 49, 51, 52, 54, 64, 75, 77, 89, 90, 97, 104];
+    branch_wins_after_the_cause_of_a_redirect_is_discarded:
+        HOSTILE 10645 [9, 11, 12, 16, 26, 29, 31, 44, 45];
+    cleanup_drops_an_equal_reinsert_whose_parent_has_another_key:
+        HOSTILE 71452 [3, 13, 19, 26, 35, 37, 38, 44, 48];
+    insert_does_not_join_a_row_whose_older_delete_is_discarded:
+        HOSTILE 75029 [0, 1, 2, 3, 4, 12, 13, 18, 19, 20, 21, 24, 25, 26, 28, 32, 33, 34, 35, 37];
 }

@@ -3,7 +3,7 @@
 
 use anabranch_history::{BULK_ROW_COUNT, Side};
 
-use super::migration::Migration;
+use super::migration::{Migration, Selection};
 use super::rules::executor::Edit;
 use super::schema::{Address, Name, Values};
 use super::statements::build_insert;
@@ -194,7 +194,7 @@ fn winning_late_insert_is_counted() {
 
 #[test]
 fn reordered_ranks_with_equal_values_conflict() {
-    let mut world = create_upgraded_world(Migration::Ranking);
+    let mut world = create_upgraded_world(Migration::Ranking(Selection::Window));
     world.commit_statements(FIRST, vec![insert_row("pin", 1, &[("ranking_id", 0)])]);
     world.commit_and_sync(SECOND, vec![update_issue(1, "priority", 1)]);
     world.sync_clone(FIRST, THEIRS);

@@ -111,6 +111,8 @@ pub struct World {
     pub engine_commits: BTreeMap<usize, Commit>,
     /// The commits with a write that is stored as a pair of trees.
     pub bulk_commits: CommitSet,
+    /// Whether the incoming side may be unable to win behind a copy without lineage.
+    pub allows_unproved_sources: bool,
     pub statistics: Statistics,
     /// The commands so far, for the report of a failure.
     pub trace: Vec<String>,
@@ -150,6 +152,7 @@ impl World {
             commit_indexes: HashMap::new(),
             engine_commits: BTreeMap::new(),
             bulk_commits: CommitSet::default(),
+            allows_unproved_sources: false,
             statistics: Statistics::new(),
             trace: vec![format!(
                 "{migrations:?}, KEEP at first {keeps_duplicates}, bulk_row_count {bulk_row_count}"

@@ -133,7 +133,16 @@ impl Oracle {
         for (row, accepting) in acceptances.iter().filter(|(row, _)| row.0 < version) {
             let mut writes = writes.iter().filter(|it| self.is_copy(&after, row, &it.0));
             if writes.all(|write| accepting.iter().any(|&it| are_ordered(it, write.1))) {
-                consequences.remove(row);
+                // A commit accepts the successor of a written row if its log had that write already.
+                let is_source = |it: &VersionedRow| {
+                    written.contains(it)
+                        && it.0 < row.0
+                        && row.0 + 1 == version
+                        && self
+                            .trace_row_until(&after, it, row.0)
+                            .is_some_and(|it| it[1].iter().eq([&row.1]))
+                };
+                consequences.retain(|it| it != row && !is_source(it));
                 optional_rows.remove(row);
             }
         }

@@ -232,9 +232,9 @@ impl Oracle {
             if heads.iter().any(|head| head.observed_base.is_none()) {
                 state.independent_rows.insert(name.clone());
             }
-            let moves = heads
-                .iter()
-                .flat_map(|head| self.list_moves(commits, &state, head.commit, version, &name));
+            let moves = heads.iter().flat_map(|head| {
+                self.list_moves(commits, &state, head.commit, version, [&name, &name])
+            });
             let moves: Vec<_> = moves.collect();
             let deletes = heads.iter().filter(|it| it.write.kind == WriteKind::Delete);
             let deletes = Vec::from_iter(deletes.filter(|_| base.is_some()).map(|it| it.commit));
@@ -413,7 +413,7 @@ impl Oracle {
         state: &State,
         author: &Commit,
         version: u32,
-        row: &RowName,
+        [row, written]: [&RowName; 2],
     ) -> Vec<Vec<RowName>> {
         let list_targets = |version: u32, source: &RowName| match version == state.version {
             true => state.base.list_targets(source),
@@ -436,10 +436,19 @@ impl Oracle {
                     targets =
                         targets.iter().flat_map(|target| list_targets(later, target)).collect();
                 }
-                moves.push(targets);
+                // A later migration can give the row the key under which it was `written`.
+                if source.is_one_of_identical || !targets.contains(written) {
+                    moves.push(targets);
+                }
             }
             if !older.independent_rows.contains(&source.row) {
-                moves.extend(self.list_moves(commits, state, author, version - 1, &source.row));
+                moves.extend(self.list_moves(
+                    commits,
+                    state,
+                    author,
+                    version - 1,
+                    [&source.row, written],
+                ));
             }
         }
         moves

@@ -267,6 +267,16 @@ impl Simulation {
 }
 
 #[test]
+fn row_keeps_its_writes_if_only_an_intermediate_key_changes() {
+    Simulation::new(3694).run();
+}
+
+#[test]
+fn acceptance_of_a_dropped_row_covers_its_older_version() {
+    Simulation::new(6707).run();
+}
+
+#[test]
 fn random_histories_match_the_oracle() {
     let thread_count =
         std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);

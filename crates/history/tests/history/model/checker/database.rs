@@ -160,9 +160,9 @@ impl Database {
                 })
             };
             assert!(
-                published
-                    .iter()
-                    .any(|(key, it)| (*key == address || it.0.tokens == row.tokens) && is_same(it)),
+                published.iter().any(|(key, it)| ((*key == address || it.0.tokens == row.tokens)
+                    && is_same(it))
+                    || (it.0.table, &it.0.cells) == (row.table, &row.cells)),
                 "a late commit lost {address:?} in a migration"
             );
         }

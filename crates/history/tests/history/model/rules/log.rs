@@ -141,6 +141,8 @@ pub struct Write {
     pub history: Writes,
     /// The writes that a restore discards.
     pub undone: Writes,
+    /// The writes that a restore names as standing.
+    pub kept: Writes,
     /// For the copy of an `ON DUPLICATE KEEP` row that a resolution has renumbered, the discarded insert.
     pub moved_insert: Option<usize>,
 }
@@ -160,6 +162,7 @@ impl Write {
             reads_cell: false,
             history: Writes::new(),
             undone: Writes::new(),
+            kept: Writes::new(),
             moved_insert: None,
         }
     }

@@ -103,7 +103,19 @@ impl Oracle {
                     })
                 })
         };
-        let lost = dropped.into_iter().filter(has_late_writes);
+        // An earlier migration can give other values to a row whose source is as it was.
+        let read_source = |commits, row: &Row| {
+            let key = *row.path.get(1)?;
+            let state = self.compute_state(commits, key.version).unwrap();
+            Some((key, state.rows.get(&key.address)?.values.clone(), row.writes.clone()))
+        };
+        let has_new_source = |(_, row): &(&Address, &Row)| {
+            let mut sources =
+                published.rows.values().map(|it| read_source(self.published[previous], it));
+            read_source(commits, row)
+                .is_none_or(|source| !sources.any(|it| it.as_ref() == Some(&source)))
+        };
+        let lost = dropped.into_iter().filter(has_late_writes).filter(has_new_source);
         let conflicts =
             Vec::from_iter(lost.map(|(_, row)| Conflict::new("migration", row.path[0])));
         if conflicts.is_empty() { Ok(base) } else { Err(conflicts) }

@@ -13,15 +13,28 @@ impl Log {
     pub fn add_restores(&mut self, commit: usize, decisions: &Decisions) {
         for (&target, decisions) in decisions {
             let (kept, undone): (Writes, Writes) = decisions.keys().partition(|&it| decisions[it]);
-            let history = match self.get_rule(target) {
-                Some(Rule::Sum) => kept,
-                _ => {
-                    &(&self.find_effective(self.commits[commit].ancestors, target) - &undone)
-                        | &kept
-                }
-            };
-            self.add_write(Write { history, undone, ..Write::new(commit, target, Kind::Restore) });
+            let ancestors = self.commits[commit].ancestors;
+            let mut history = kept.clone();
+            if self.get_rule(target) != Some(Rule::Sum) {
+                // A write that one side has discarded returns only if a restore names it.
+                let earlier = &self.find_effective(ancestors, target) - &undone;
+                history.extend(earlier.into_iter().filter(|&it| !self.is_discarded(ancestors, it)));
+            }
+            self.add_write(Write {
+                history,
+                undone,
+                kept,
+                ..Write::new(commit, target, Kind::Restore)
+            });
         }
+    }
+
+    /// Returns whether `write` is named by restores of `commits`, of which all newest ones discard it.
+    fn is_discarded(&self, commits: CommitSet, write: usize) -> bool {
+        let discards = |restore: &usize| self.writes[*restore].undone.contains(&write);
+        let mut restores = self.list_writes(commits, self.writes[write].target);
+        restores.retain(|it| discards(it) || self.writes[*it].kept.contains(&write));
+        !restores.is_empty() && self.list_newest(&restores).iter().all(discards)
     }
 
     /// Adds a commit to `commits` that discards the writes of `reverted` which are in effect. Returns

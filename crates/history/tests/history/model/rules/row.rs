@@ -230,23 +230,30 @@ impl Log {
             && removals.iter().any(has_computed_values)
     }
 
-    /// Returns whether a renumbering of an insert of `key` is in effect, although a concurrent commit has
-    /// also discarded that insert.
+    /// Returns whether a renumbered copy is in effect on `key` although another instance of its insert is too,
+    /// or although a commit has discarded all instances that it had, and no choice has overruled that.
     fn is_renumbered_twice(&self, commits: CommitSet, key: Target) -> bool {
-        let restores = self.list_writes(commits, key);
-        self.writes.iter().enumerate().any(|(index, copy)| {
-            copy.moved_insert.is_some_and(|insert| {
-                let discards = |restore: &usize| self.writes[*restore].undone.contains(&insert);
-                let has_missed_copy = |&restore: &usize| {
-                    self.writes[restore].commit != copy.commit && !self.has_ancestor(restore, index)
-                };
-                commits.contains(copy.commit)
-                    && self
-                        .list_newest(&restores.iter().copied().filter(discards).collect())
-                        .iter()
-                        .any(has_missed_copy)
-                    && self.find_effective_copy(commits, index).is_some()
-            })
+        let is_copy = |write: &usize| self.writes[*write].moved_insert.is_some();
+        self.find_effective(commits, key).into_iter().filter(is_copy).any(|copy| {
+            let original = self.find_original(copy);
+            let instances =
+                (original..self.writes.len()).filter(|&it| self.find_original(it) == original);
+            let instances = instances.collect_vec();
+            let count_effective =
+                |commits| instances.iter().filter(|&&it| self.is_in_effect(commits, it)).count();
+            let mut keeping = self.list_writes(commits, key);
+            keeping.retain(|&write| self.writes[write].history.contains(&copy));
+            let is_standing_revert = |&restore: &usize| {
+                let commit = self.writes[restore].commit;
+                count_effective(self.commits[commit].ancestors.with_commit(commit)) == 0
+                    && !keeping.iter().any(|&write| self.has_ancestor(write, restore))
+            };
+            count_effective(commits) > 1
+                || instances.iter().any(|instance| {
+                    let mut restores = self.list_writes(commits, self.writes[*instance].target);
+                    restores.retain(|&write| self.writes[write].undone.contains(instance));
+                    self.list_newest(&restores).iter().any(is_standing_revert)
+                })
         })
     }
 

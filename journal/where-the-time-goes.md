@@ -69,3 +69,39 @@ they were slower machines.
 
 **Wrong guesses.** I expected the disk sync to cost 1 ms, and it cost 3 ms. I expected the network to be a constant of 3 ms, and its own tail is above the target.
 The nodes also spent up to three minutes in collections that freed under 1%, after the import and after the switch.
+
+## With the daemon, prepared upgrades and the leader's resolutions (2ea629d8)
+
+One run, with `--duration 620 --steady 60 --build-time 150`, so that the rollout again lasts 560 s. All 13 checks of the history passed. These were other machines, and worse ones:
+the hypervisor took 38% of one node's time, and two echoes took 13.5 ms at the median and 51 ms at p99. **The limit is therefore 18 ms at the median and 55 ms at p99.**
+
+| Requests | Count | Typical (p50) | p90 | Slowest 1% (p99) | Times the limit: p50, p99 |
+|---|---|---|---|---|---|
+| **All syncs** | 2,826 | **37 ms** | 76 ms | **185 ms** | 2.1, 3.4 |
+| Without a conflict | 2,568 | 36 ms | 76 ms | 171 ms | |
+| With a conflict | 257 | 38 ms | 77 ms | 239 ms | |
+| During the clone's own upgrade | 1 | 191 ms | | | |
+| Upgrade until acknowledged | 5,729 | 145 ms | | 495 ms | |
+
+| Phase, in seconds from the start | Half of the hosts | 90% | Last | Long tail |
+|---|---|---|---|---|
+| The three nodes have built the rekey, from 79 | 232 | | 276 | 44 |
+| A host's first clone has synced after the switch at 277 | 277.3 | 278.0 | 278.7 | 0.7 |
+| All its clones have synced at version 3, after their random delays | 558 | 563 | 564 | 1 |
+| It has verified its 60 million rows | 786 | 833 | 937 | 104 |
+
+| Mean ms of a sync | Total | Late start | Process | Computing | Remote | Disk sync | Lock | Other | Remote waits | Disk syncs |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Fastest 90% | 38.0 | 0.3 | 7.8 | 5.5 | 19.8 | 3.3 | 0.3 | 0.9 | 1.1 | 3.0 |
+| Next 9% | 105.0 | 2.1 | 18.9 | 9.8 | 36.4 | 20.1 | 10.3 | 7.4 | 1.4 | 3.0 |
+| Slowest 1% | 533.2 | 131.0 | 19.0 | 11.9 | 41.1 | 260.5 | 57.2 | 12.5 | 1.5 | 2.9 |
+
+| Machines, % of the cores' time | Computing | Waiting for the disk | Stolen | Idle | Disk busy | Read; written, MB/s | Sent, MB/s |
+|---|---|---|---|---|---|---|---|
+| Median host, before the rollout (31 to 62 s) | 3 | 0 | 2 | 95 | 1 | 0.1; 1.2 | under 0.1 |
+| Median host, in its rekey (93 to 124 s) | 74 | 10 | 3 | 8 | 43 | 145; 234 | under 0.1 |
+| Busiest node, in its rekey | 48 | 6 | 54 | 46 | 54 | 282; 401 | 0.3 |
+
+**Why the last ones were last.** The rekey has left the sync, and a conflict costs no more than a plain sync. Of the 29 slowest syncs, 16 waited longest for an `fdatasync`, at a median
+of 0.3 to 0.6 s and mostly in the minutes of the hosts' rekeys and collections. The switch waited for the slowest node, which needed 197 s against 56 s on the fastest.
+The largest part that the product controls at the median is now the process, and the tail is the disk that bulk work shares with syncs.

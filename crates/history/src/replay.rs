@@ -84,8 +84,12 @@ impl PendingEffect<'_, RowDelta> {
         };
         let deltas = self.sort_changes();
         let mut groups = deltas.chunk_by(|left, right| left.0 == right.0).collect_vec();
-        let mut changes =
-            drain_and_map(&mut groups, PARALLEL_ROW_COUNT, compute_change, RowChange::get_size)?;
+        let mut changes = drain_and_map(
+            &mut groups,
+            nodes.scale_edit_count(PARALLEL_ROW_COUNT),
+            compute_change,
+            RowChange::get_size,
+        )?;
         self.changes = groups.concat();
         changes.retain(|change| change.before != change.after);
         Ok(changes)
@@ -306,15 +310,21 @@ impl History {
             }
         }
         let row_count = head_effects.values().map(|effect| effect.changes.len()).sum();
+        let parallel_row_count = nodes.scale_edit_count(PARALLEL_ROW_COUNT);
         let mut head_effects = head_effects.into_iter().map(Mutex::new).collect_vec();
         loop {
             let head_changes: Result<Vec<_>> =
-                map_batch(&head_effects, row_count, PARALLEL_ROW_COUNT, |effect| {
+                map_batch(&head_effects, row_count, parallel_row_count, |effect| {
                     let (id, effect) = &mut *effect.lock();
                     let (table, rows) = (get_table(&head.schema, *id)?, head.get_rows_tree(*id));
                     Ok((*id, effect.take_row_changes(nodes, table, &rows, direction)?))
                 });
-            head.apply_changes(nodes, &head_changes?)?;
+            let head_changes = head_changes?;
+            head.apply_changes(nodes, &head_changes)?;
+            if row_count >= parallel_row_count && nodes.get_delta_scope().is_some() {
+                // Freeing the rows would take a noticeable part of a large pull.
+                rayon::spawn(|| drop(head_changes));
+            }
             branch.get_state_mut(version)?.head = head.tables;
             head_effects.retain_mut(|effect| !effect.get_mut().1.changes.is_empty());
             if head_effects.is_empty() {

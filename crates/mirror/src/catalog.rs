@@ -117,6 +117,14 @@ pub(crate) fn list_reference_hashes(store: &MirrorStore, prefix: &str) -> Result
     Ok(store.chunks.list_references(prefix)?.into_iter().map(|(_, hash)| hash).collect())
 }
 
+/// Returns the reference of the mirror that has only the newest version of the mirror `reference`.
+pub(crate) fn narrow_reference(reference: &str) -> String {
+    match reference.rsplitn(3, '-').collect_tuple() {
+        Some((newest, _, prefix)) => format!("{prefix}-{newest}-{newest}"),
+        None => reference.to_owned(),
+    }
+}
+
 /// Parses the end of a mirror's reference name.
 fn parse_range(name: &str) -> Option<VersionRange> {
     let (newest, oldest) = name.rsplit('-').map(str::parse).next_tuple()?;

@@ -4,6 +4,7 @@
 //! later edits onto those trees, which changes no row, and replaces the mirror. A crash at any step
 //! leaves the old mirror or the new one, and chunks for the garbage collector.
 
+use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use anabranch_history::Branch;
 use anabranch_store::{BulkPriority, ChunkStore, poll_until_some};
 use anabranch_tree::{DeltaScope, NodeStore};
 
-use crate::catalog::REFERENCE_PREFIX;
+use crate::catalog::{REFERENCE_PREFIX, narrow_reference};
 use crate::lock::{MIN_WRITER_TIMEOUT, MirrorLock, WaitOptions};
 use crate::mismatch::reject_wrong_rows;
 use crate::tail::Tail;
@@ -23,17 +24,21 @@ const POLL_INTERVALS: std::ops::RangeInclusive<Duration> =
     Duration::from_millis(1)..=Duration::from_millis(50);
 /// The time from a failed background compaction to the next.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// From this many edits on, the result gets a segment of its own and is written sequentially. In the
+/// segment that pulls sync, each chunk would dirty an index page, which the next pull would wait for.
+const MIN_BULK_EDIT_COUNT: u64 = 2000;
 /// The nodes that a compaction reads twice are those near the root and where two parts meet.
 const CACHE_SIZE: usize = 32 << 20;
 
 /// Compacts the mirrors of `store` that no fetch daemon follows, at low priority.
 pub fn compact_mirrors(store: &MirrorStore) -> Result<()> {
     for (reference, _) in store.chunks.list_references(REFERENCE_PREFIX)? {
-        let compactor = Compactor::new(store, reference);
         // A damaged mirror is left to the repair.
-        let mirror = Mirror::read(store, &compactor.lock.reference).ok().flatten();
-        if mirror.is_some_and(|it| it.branch.has_deltas()) && !compactor.lock.has_daemon() {
-            compactor.compact_in_background()?;
+        let mirror = Mirror::read(store, &reference).ok().flatten();
+        // A mirror of several versions shares the tail of its newest.
+        let newest = MirrorLock { store: &store.chunks, reference: narrow_reference(&reference) };
+        if mirror.is_some_and(|it| it.branch.has_deltas()) && !newest.has_daemon() {
+            Compactor::new(store, reference).compact(BulkPriority::Low)?;
         }
     }
     Ok(())
@@ -45,10 +50,7 @@ impl Mirrors {
     pub fn compact_mirror(&self, range: VersionRange) -> Result<Option<Mirror>> {
         let compactor =
             Compactor::new(self.get_store(), self.get_catalog().get_reference_name(range));
-        match self.get_store().history.get_context().get_priority() {
-            BulkPriority::Low | BulkPriority::Idle => compactor.compact_in_background(),
-            BulkPriority::Normal => compactor.compact(),
-        }
+        compactor.compact(self.get_store().history.get_context().get_priority())
     }
 
     /// Returns `mirror` without deltas. If it is the stored one, the store keeps the result.
@@ -80,13 +82,9 @@ impl<'a> Compactor<'a> {
         Mirror::read(self.store, &self.lock.reference)
     }
 
-    /// Runs [`Self::compact`] on threads of low priority.
-    fn compact_in_background(&self) -> Result<Option<Mirror>> {
+    /// Only the trees are built at `priority`, because pulls may wait for their publication.
+    fn compact(&self, priority: BulkPriority) -> Result<Option<Mirror>> {
         let _guard = self.store.chunks.begin_write()?;
-        self.store.run_in_background(|| self.compact())
-    }
-
-    fn compact(&self) -> Result<Option<Mirror>> {
         let Some(start) = self.read_mirror()? else { return Ok(None) };
         if !start.branch.has_deltas() {
             return Ok(Some(start));
@@ -99,7 +97,11 @@ impl<'a> Compactor<'a> {
         })?;
         match self.read_mirror()? {
             Some(source) if source.branch.has_deltas() => {
-                let compacted = self.build_trees(&source.branch)?;
+                let build_trees = || self.build_trees(&source.branch);
+                let compacted = match priority {
+                    BulkPriority::Normal => build_trees()?,
+                    _ => self.store.run_in_background(build_trees)?,
+                };
                 self.publish_trees(source, compacted.clone()).map(|()| Some(compacted))
             }
             mirror => Ok(mirror),
@@ -108,8 +110,10 @@ impl<'a> Compactor<'a> {
 
     /// Returns the durable and verified state of `source` without deltas.
     fn build_trees(&self, source: &Branch) -> Result<Mirror> {
-        // The bulk writer keeps large results out of the segment that pulls sync.
-        let writer = self.store.chunks.create_bulk_writer()?;
+        let writer: Arc<dyn ChunkStore> = match source.sum_deltas().edit_count {
+            ..MIN_BULK_EDIT_COUNT => self.store.chunks.clone(),
+            _ => self.store.chunks.create_bulk_writer()?,
+        };
         let nodes = NodeStore::with_cache_size(writer.clone(), CACHE_SIZE);
         let compacted = self.store.history.with_nodes(&nodes).compact_branch(source);
         let compacted = compacted.map_err(|error| {
@@ -159,7 +163,8 @@ impl BackgroundCompactor {
             || store.tail_policy.is_due(&Tail::measure(store, reference, &branch, &branch));
         if branch.has_deltas() && (is_final || is_due()) {
             let (store, reference) = (store.clone(), reference.to_owned());
-            let compact = move || match Compactor::new(&store, reference).compact_in_background() {
+            let compact = move || match Compactor::new(&store, reference).compact(BulkPriority::Low)
+            {
                 Ok(_) => {}
                 Err(MirrorError::WrongRows(cause)) => {
                     store.report_warning(&Warning::WrongRows(cause))

@@ -9,6 +9,7 @@ use anabranch_history::{Branch, Entry, History};
 use anabranch_protocol::{EntryBlock, SyncReply};
 use anabranch_tree::DeltaScope;
 
+use crate::writer::APPLYING_PHASE;
 use crate::{Mirror, Mirrors, PreparedPull, Result};
 
 /// The most entries and bytes of deltas in an extension. More would leave too little of the state
@@ -53,6 +54,9 @@ impl Mirrors {
             branch.get_tip() == reply.tip
                 && branch.sum_deltas().size <= start.sum_deltas().size + MAX_SIZE
         });
+        if extended.is_some() {
+            self.get_store().report_progress(APPLYING_PHASE, entry_count, entry_count);
+        }
         Ok(extended.map(|branch| (mirror, branch)))
     }
 }

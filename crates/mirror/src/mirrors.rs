@@ -28,7 +28,7 @@ const ENTRY_TIMEOUT: Duration = Duration::from_millis(1);
 const UPGRADE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// More entries than this are downloaded only by the mirror's writer, and so once for a store.
-const MAX_REPLY_ENTRY_COUNT: u64 = 1000;
+const MAX_REPLY_ENTRY_COUNT: u64 = 4096;
 /// The same limit with a fetch daemon, which is further behind only while it catches up.
 const MAX_FOLLOWED_REPLY_ENTRY_COUNT: u64 = 256;
 /// The same limit while another pull advances the mirror. Applying this few entries is as fast as

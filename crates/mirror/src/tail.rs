@@ -10,10 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::MirrorStore;
 use crate::hint_file::HintFile;
 
-/// A tail may grow to this multiple of the size at which its compaction is due.
-const MAX_SIZE_FACTOR: u64 = 2;
-/// The same for its age.
-const MAX_AGE_FACTOR: u32 = 5;
+/// A tail may grow to this multiple of the size and the age at which its compaction is due.
+const MAX_FACTOR: u32 = 2;
 
 /// The edits and the bytes that count as one commit. Reads pay for those, whatever the commits.
 const EDITS_PER_COMMIT: u64 = 10;
@@ -22,7 +20,7 @@ const BYTES_PER_COMMIT: u64 = 2048;
 /// When the tail of a mirror is compacted and verified.
 ///
 /// A fetch daemon starts that in the background at either limit. A pull does it itself rather than
-/// leave a tail of twice `commit_count` or five times `age`.
+/// leave a tail of twice that size or age.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TailPolicy {
     /// The number of commits. A large one counts as several. With 0, every pull verifies its rows.
@@ -35,14 +33,14 @@ pub struct TailPolicy {
 
 impl Default for TailPolicy {
     fn default() -> Self {
-        Self { commit_count: 10_000, age: Duration::from_secs(60), assumes_daemon: false }
+        Self { commit_count: 10_000, age: Duration::from_secs(120), assumes_daemon: false }
     }
 }
 
 impl TailPolicy {
     /// Returns whether a tail of `commit_count` commits can be within the limits.
     pub(crate) fn admits_commits(&self, commit_count: u64) -> bool {
-        commit_count < self.commit_count.saturating_mul(MAX_SIZE_FACTOR)
+        commit_count < self.commit_count.saturating_mul(MAX_FACTOR.into())
     }
 
     /// Returns whether a background compaction of `tail` should start.
@@ -52,8 +50,7 @@ impl TailPolicy {
 
     /// Returns whether a mirror with `tail` must not be published.
     pub(crate) fn is_exceeded(&self, tail: &Tail) -> bool {
-        !self.admits_commits(tail.commit_count)
-            || tail.age >= self.age.saturating_mul(MAX_AGE_FACTOR)
+        !self.admits_commits(tail.commit_count) || tail.age >= self.age.saturating_mul(MAX_FACTOR)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Applies log entries to a mirror.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, Entry, HistoryError};
+use anabranch_history::{Branch, Entry, HistoryError, PARALLEL_ENTRY_COUNT};
 use anabranch_protocol::{EntryBlock, Pulled};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::DeltaScope;
@@ -10,6 +10,8 @@ use crate::lock::WriterLock;
 use crate::mismatch::reject_wrong_rows;
 use crate::tail::Tail;
 use crate::{Mirror, MirrorError, Mirrors, Result, RunCache, VersionRange, Warning};
+
+pub(crate) const APPLYING_PHASE: &str = "applying log entries";
 
 /// The number of entries that are applied and persisted together.
 const BATCH_ENTRY_COUNT: usize = 20_000;
@@ -62,8 +64,12 @@ impl MirrorWriter<'_> {
                     return downloaded.inspect(|_| store.report_warning(&warning));
                 }
             };
+            if batch.len() >= PARALLEL_ENTRY_COUNT {
+                // Freeing the entries would take a tenth of a large pull.
+                rayon::spawn(|| drop(batch));
+            }
             let done = mirror.get_last_index().min(last_index) - start_index;
-            store.report_progress("applying log entries", done, last_index - start_index);
+            store.report_progress(APPLYING_PHASE, done, last_index - start_index);
         }
         Ok(mirror)
     }
@@ -105,7 +111,12 @@ impl MirrorWriter<'_> {
             if !(had_tail || may_defer && policy.admits_commits(commit_count)) {
                 return Ok(history.apply_and_write_entries(branch, entries)?);
             }
-            let appended = match history.defer_entries(branch, entries, DeltaScope::Shared) {
+            // The daemon's next batch makes the large merges, for which no user then waits.
+            let deferring = match self.has_daemon && !self.mirrors.is_daemon {
+                true => history.with_nodes(&history.get_nodes().with_short_merges()),
+                false => history.clone(),
+            };
+            let appended = match deferring.defer_entries(branch, entries, DeltaScope::Shared) {
                 // A wrong delta can make a later entry inapplicable.
                 Err(error) if had_tail && error.get_code() == ErrorCode::Corrupt => {
                     return Err(history.verify_head(branch).err().unwrap_or(error).into());

@@ -175,8 +175,12 @@ impl Snapshot {
             Ok((table.id, path, self.get_tree(table.id, path).apply_changes(nodes, &edits)?))
         };
         let change_count: usize = changes.iter().map(|(_, changes)| changes.as_ref().len()).sum();
-        let edited_trees: Result<Vec<_>> =
-            anabranch_tree::map_batch(&jobs, change_count, PARALLEL_CHANGE_COUNT, run_job);
+        let edited_trees: Result<Vec<_>> = anabranch_tree::map_batch(
+            &jobs,
+            change_count,
+            nodes.scale_edit_count(PARALLEL_CHANGE_COUNT),
+            run_job,
+        );
         for (table, path, tree) in edited_trees? {
             self.tables.entry(table).or_default().set_tree(path, tree);
         }

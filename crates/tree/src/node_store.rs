@@ -11,18 +11,22 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anabranch_base::Record;
 use anabranch_store::{Chunk, ChunkHash, ChunkStore, read_without_blocking};
 use bytes::Bytes;
+use rayon::prelude::*;
 
 use crate::batch::map_batch;
 use crate::budget::{READ_WORK, WRITE_WORK, WorkBudget};
 use crate::cache::Cache;
 use crate::error::{Result, TreeError};
 use crate::fetch::PathFetcher;
-use crate::layered::{DeltaScope, LayeredTree, NewChunk, StoredChunk, collect_new_chunks};
+use crate::layered::{
+    DeltaScope, LayeredTree, NewChunk, PARALLEL_PACK_COUNT, StoredChunk, collect_new_chunks,
+};
 use crate::node::{Children, Link, Node, VALUE_LEVEL};
 use crate::tree::Tree;
 
 const DEFAULT_CACHE_SIZE: usize = 256 << 20;
 const NODES_PER_WRITE: usize = 128;
+const PACKS_PER_WRITE: usize = 8;
 /// From this many nodes on, several threads write: the store compresses in the calling thread.
 const PARALLEL_NODE_COUNT: usize = 384;
 
@@ -68,6 +72,7 @@ pub struct NodeStore {
     /// Identifies `chunks` within this process. Never 0.
     id: u64,
     is_write_through: bool,
+    has_short_merges: bool,
     delta_scope: Option<DeltaScope>,
     fetcher: Option<Arc<dyn PathFetcher>>,
     budget: Option<Arc<WorkBudget>>,
@@ -123,7 +128,16 @@ impl NodeStore {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
         let (delta_scope, fetcher, budget) = Default::default();
-        Self { chunks, cache, id, is_write_through: false, delta_scope, fetcher, budget }
+        Self {
+            chunks,
+            cache,
+            id,
+            is_write_through: false,
+            has_short_merges: false,
+            delta_scope,
+            fetcher,
+            budget,
+        }
     }
 
     /// Returns a handle for edits whose results supersede their inputs and will be persisted.
@@ -151,6 +165,22 @@ impl NodeStore {
     /// Returns the scope of new deltas, or `None` if edits are eager.
     pub fn get_delta_scope(&self) -> Option<DeltaScope> {
         self.delta_scope
+    }
+
+    /// Returns the number of edits that cost as much through this handle as `edit_count` eager ones.
+    /// Callers scale the size from which a batch repays the thread pool.
+    pub fn scale_edit_count(&self, edit_count: usize) -> usize {
+        const DEFERRED_EDITS_PER_EAGER_EDIT: usize = 16;
+        edit_count * if self.delta_scope.is_some() { DEFERRED_EDITS_PER_EAGER_EDIT } else { 1 }
+    }
+
+    /// Returns a handle whose edits leave large merges of deltas to a later edit through another handle.
+    pub fn with_short_merges(&self) -> Self {
+        Self { has_short_merges: true, ..self.clone() }
+    }
+
+    pub(crate) fn has_short_merges(&self) -> bool {
+        self.has_short_merges
     }
 
     pub(crate) fn is_write_through(&self) -> bool {
@@ -231,7 +261,14 @@ impl NodeStore {
         remove_repeats(&mut nodes);
         remove_repeats(&mut delta_chunks);
         self.require_work(nodes.len() as u64 * WRITE_WORK)?;
-        let other_chunks = delta_chunks.iter().map(|it| it.chunk.clone()).chain(object).collect();
+        let mut other_chunks = Vec::from_iter(delta_chunks.iter().map(|it| it.chunk.clone()));
+        if other_chunks.len() >= PARALLEL_PACK_COUNT {
+            other_chunks
+                .par_chunks(PACKS_PER_WRITE)
+                .try_for_each(|it| self.chunks.put_chunks(it))?;
+            other_chunks.clear();
+        }
+        other_chunks.extend(object);
         if nodes.len() >= PARALLEL_NODE_COUNT {
             let batches: Vec<_> = nodes.chunks(NODES_PER_WRITE).collect();
             let write_batch = |batch: &&[_]| self.write_batch(batch, Vec::new());

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use anabranch_client::{Options, Repository};
@@ -154,9 +155,8 @@ impl Host<'_> {
             if let Some(cores) = &self.options.host_cores {
                 let thread = std::fs::read_link("/proc/thread-self")?;
                 let thread_id = thread.file_name().unwrap_or_default();
-                run_tool(
-                    std::process::Command::new("taskset").args(["-cp", cores]).arg(thread_id),
-                )?;
+                let mut command = Command::new("taskset");
+                run_tool(command.args(["-cp", cores]).arg(thread_id).stdout(Stdio::null()))?;
             }
             run()
         };
@@ -251,7 +251,7 @@ impl Host<'_> {
         let issue_count = self.benchmark.dataset.issue_count;
         let compare = |run: &mut dyn FnMut(usize, &str) -> Result<String>| -> Result<String> {
             let (mut durations, start_time) = ([Vec::new(), Vec::new()], get_time());
-            for number in (0..).take_while(|&it| it < 5 || get_time() < start_time + QUERY_DURATION)
+            for number in (0..).take_while(|&it| it < 3 || get_time() < start_time + QUERY_DURATION)
             {
                 let issue = IssueId(issue_count - 1 - number * 7 % issue_count.min(1000));
                 let (sql, mut results) = (text.replace("$issue", &issue.to_string()), Vec::new());

@@ -17,6 +17,8 @@ const MERGE_RATIO: u64 = 2;
 const SMALL_MERGE_SIZE: u64 = 1 << 10;
 /// The largest merge, which bounds the latency of an edit.
 const MAX_MERGE_SIZE: u64 = 1 << 20;
+/// The same through a handle [with short merges](NodeStore::with_short_merges).
+const MAX_SHORT_MERGE_SIZE: u64 = 128 << 10;
 /// From this many deltas on, `MAX_MERGE_SIZE` does not apply, so the count stays logarithmic even
 /// if no compaction runs.
 const MANY_DELTAS_COUNT: usize = 16;
@@ -114,6 +116,7 @@ impl LayeredTree {
         new_delta: &Arc<Delta>,
     ) -> Result<usize> {
         let links = self.get_deltas();
+        let max_size = if nodes.has_short_merges() { MAX_SHORT_MERGE_SIZE } else { MAX_MERGE_SIZE };
         let mut merged_size = new_delta.summary.size;
         for (index, link) in links.iter().enumerate().rev() {
             let is_similar = link.summary.size / MERGE_RATIO <= merged_size;
@@ -121,7 +124,7 @@ impl LayeredTree {
             if link.scope != scope || !is_similar && merged_size > SMALL_MERGE_SIZE {
                 return Ok(index + 1);
             }
-            if merged_size > MAX_MERGE_SIZE && links.len() < MANY_DELTAS_COUNT {
+            if merged_size > max_size && links.len() < MANY_DELTAS_COUNT {
                 // Appends are exempt, because their merge reuses the blocks.
                 let delta = link.load(nodes)?;
                 let newer_deltas = links[index + 1..].iter().map(|link| link.load(nodes));

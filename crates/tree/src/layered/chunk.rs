@@ -16,6 +16,7 @@ use std::sync::{Arc, OnceLock};
 use anabranch_base::{decode, encode, read_varint, write_varint};
 use anabranch_store::{Chunk, ChunkHash};
 use bytes::{Buf, Bytes};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::LayeredTree;
@@ -29,6 +30,8 @@ use crate::node_store::{NodeStore, remove_repeats};
 /// The size at which a block or a pack ends. A smaller one means more chunks to write, and a larger
 /// one more bytes to read for one key. See `journal/deltas.md`.
 pub(super) const BLOCK_SIZE: usize = 32 << 10;
+/// From this many packs on, the thread pool hashes and compresses them. One merge creates fewer.
+pub(crate) const PARALLEL_PACK_COUNT: usize = 64;
 const PACK_KIND: u8 = 0xfe;
 const INDEX_KIND: u8 = 0xfd;
 
@@ -99,10 +102,10 @@ pub(super) fn pack_blocks<'a>(blocks: impl IntoIterator<Item = &'a BlockLink>) {
             None => packs.push((size, vec![link])),
         }
     }
-    for (size, links) in packs {
+    let create_pack = |(size, links): &(usize, Vec<&BlockLink>)| {
         let mut payload = Vec::with_capacity(HEADER_LENGTH + size + 4 * links.len());
         payload.extend([FORMAT_VERSION, PACK_KIND]);
-        for link in &links {
+        for link in links {
             let block = link.block.get().expect("a link without a location has its block");
             write_field(&mut payload, block.bytes());
         }
@@ -111,7 +114,15 @@ pub(super) fn pack_blocks<'a>(blocks: impl IntoIterator<Item = &'a BlockLink>) {
             // If another thread has packed the block meanwhile, that location stays.
             link.location.get_or_init(|| (chunk.get_address(position), Some(chunk.clone())));
         }
+    };
+    if packs.len() < PARALLEL_PACK_COUNT {
+        return packs.iter().for_each(create_pack);
     }
+    packs.par_iter().for_each(|pack| {
+        create_pack(pack);
+        // The index of so large a delta needs the filters next.
+        pack.1.iter().for_each(|link| _ = link.get_filter());
+    });
 }
 
 pub(super) fn create_index_chunk(blocks: &[Arc<BlockLink>]) -> Arc<NewChunk> {

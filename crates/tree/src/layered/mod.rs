@@ -26,7 +26,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::apply::Change;
 use self::block::{Entry, Summary};
-pub(crate) use self::chunk::{NewChunk, StoredChunk, collect_new_chunks};
+pub(crate) use self::chunk::{NewChunk, PARALLEL_PACK_COUNT, StoredChunk, collect_new_chunks};
 pub use self::cursor::LayeredCursor;
 use self::delta::DeltaLink;
 pub use self::delta::DeltaScope;

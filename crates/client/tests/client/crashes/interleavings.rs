@@ -110,10 +110,10 @@ fn sync_with_pause(
     PausedProcess::new(host, point).run_operation(TestClone::try_sync, interfere)
 }
 
-/// Runs `test` for each of `points`, with private and with shared stores. The victim has an
+/// Runs `test` for each of `points`, with private and with shared stores, and as beside a daemon. The victim has an
 /// unpushed commit that adds 1 to the view count, and has not pulled one that adds 10.
 fn check_points(points: &[PausePoint], test: impl Fn(&Host, &TestClone, PausePoint) + Sync) {
-    run_with_both_stores(|remote| {
+    let check_remote = |remote: &Remote| {
         map_in_parallel(points, |&point| {
             let host = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
             let victim = host.create_clone(VICTIM).unwrap();
@@ -121,7 +121,9 @@ fn check_points(points: &[PausePoint], test: impl Fn(&Host, &TestClone, PausePoi
             push_from_neighbor(&host, &format_addition(10));
             test(&host, &victim, point);
         });
-    });
+    };
+    run_with_both_stores(check_remote);
+    check_remote(&Remote { shares_store: true, keeps_tails: true, ..Remote::start_tracker() });
 }
 
 /// Checks the victim's rows, and that its other commits are acknowledged.

@@ -364,12 +364,24 @@ impl<'a> History<'a> {
 
 #[test]
 fn no_sequence_of_operations_and_faults_loses_splits_or_repeats_a_write() {
+    check_random_histories(false);
+}
+
+#[test]
+fn no_sequence_of_operations_and_faults_loses_a_write_if_mirrors_have_tails() {
+    check_random_histories(true);
+}
+
+fn check_random_histories(keeps_tails: bool) {
     let seeds = std::env::var("HISTORY_SEEDS").unwrap_or("0..24".to_owned());
     let (start, end) = seeds.split_once("..").expect("HISTORY_SEEDS must be START..END");
     let seeds = (start.parse::<u64>().unwrap()..end.parse().unwrap()).chain(REGRESSION_SEEDS);
     let seeds = Vec::from_iter(seeds.collect::<BTreeSet<_>>());
-    let remotes =
-        [false, true].map(|shares_store| Remote { shares_store, ..Remote::start_tracker() });
+    let remotes = [false, true].map(|shares_store| Remote {
+        shares_store,
+        keeps_tails,
+        ..Remote::start_tracker()
+    });
     let failures = map_in_parallel(&seeds, |&seed| {
         let mut log = Vec::new();
         let run_history = || {

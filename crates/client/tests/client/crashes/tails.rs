@@ -124,8 +124,7 @@ fn short_sync_writes_only_the_state_file_and_survives_every_fault() {
         let host = prepare(FAULTLESS_SEED).spawn_process();
         let mirror = find_mirror(&open_store(&host));
         sync(&host).unwrap();
-        // The commits in doubt, and the new state.
-        assert_eq!(host.process.get_sync_count(), 2);
+        assert_eq!(host.process.get_sync_count(), 1);
         assert_eq!(find_mirror(&open_store(&host)), mirror);
         assert_eq!(host.open_clone(VICTIM).unwrap().query("SELECT view_count FROM issues"), "2, 2");
         Scenario { prepare: &prepare, operation: &sync }.assert_recovers();
@@ -187,7 +186,7 @@ fn pull_compacts_a_tail_that_is_too_long_or_too_old() {
         count_deltas(&host) > 0
     };
     assert_eq!([(); 7].map(|()| fetch_commit()), [true, true, true, true, true, false, true]);
-    host.process.advance_time(Duration::from_secs(49));
+    host.process.advance_time(Duration::from_secs(19));
     assert!(fetch_commit());
     host.process.advance_time(Duration::from_secs(1));
     assert_eq!([(); 2].map(|()| fetch_commit()), [false, true]);

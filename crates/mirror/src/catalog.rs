@@ -4,7 +4,8 @@
 //! of one branch and database ID under other URLs are its *siblings*. They may have another history.
 
 use anabranch_base::{Hasher, compute_hash, format_hash};
-use anabranch_history::Branch;
+use anabranch_history::{Branch, Entry};
+use anabranch_migrate::Plan;
 use anabranch_protocol::{DatabaseId, RemoteUrl};
 use anabranch_store::{ChunkHash, ChunkStore};
 use anabranch_table::SchemaVersion;
@@ -168,6 +169,20 @@ impl Catalog {
     /// Returns the newest version that a mirror holds.
     pub fn find_newest_version(&self) -> Result<Option<SchemaVersion>> {
         Ok(self.list_ranges()?.iter().map(|range| range.newest).max())
+    }
+
+    /// Returns the last mirror before the migration `plan` and the upgrade entry after it, if the store
+    /// has already passed that entry.
+    pub fn find_upgrade(&self, plan: &Plan) -> Result<Option<(Mirror, Entry)>> {
+        let read_version = |version| self.read_mirror(VersionRange::from_version(version));
+        let (version, chain_hash) = (plan.schema().version, plan.schema().chain_hash);
+        let next = read_version(version)?.filter(|it| it.branch.has_version(version, chain_hash));
+        let Some((next, previous)) = next.zip(read_version(plan.previous_schema().version)?) else {
+            return Ok(None);
+        };
+        let index = next.branch.get_version_info(version).unwrap_or_default().entry_index;
+        let entry = next.branch.get_entry(self.store.history.get_nodes(), index).ok();
+        Ok(entry.filter(|it| it.previous == previous.branch.get_tip()).map(|it| (previous, it)))
     }
 
     /// Returns the most recent mirror from which replay reaches `range`.

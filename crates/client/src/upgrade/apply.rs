@@ -246,6 +246,13 @@ impl Migrator<'_> {
             &start.state,
             &start.state.branch,
         )?;
+        if !start.state.mode.is_lazy
+            && let Some((previous, entry)) = mirrors.get_catalog().find_upgrade(self.plan)?
+        {
+            let previous = mirrors.compact_state(previous)?;
+            cache.apply_upgrade(&previous.branch, &entry, &[previous.hash])?;
+            return Ok(previous);
+        }
         let (previous, _) =
             mirrors.fetch_mirror(VersionRange::from_version(start.get_version()))?;
         if let Some(source) = start.stores.get_lazy_source() {

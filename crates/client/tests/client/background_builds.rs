@@ -124,3 +124,46 @@ fn cancelled_upgrade_releases_the_result_of_the_daemon() {
         assert_eq!(count_references(&remote, "source-"), 0);
     });
 }
+
+#[test]
+fn migrate_completes_the_build_that_the_daemon_has_started() {
+    let (remote, admin) = start_large_remote();
+    let clone = remote.create_clone("clone");
+    clone.commit_sql("INSERT INTO events VALUES ('late', 'b', 'pending')");
+    admin.migrate_to(2);
+    run_with_daemon(&remote, || {
+        admin.push(PushOptions { store_timeout: Some(Duration::ZERO), ..SWITCH }).unwrap();
+        wait_until("the build has started", || {
+            count_references(&remote, "source-") + count_references(&remote, "migration-") > 0
+        });
+        clone.migrate_from_remote();
+        assert_converged(&remote, &[&clone, &admin]);
+    });
+    assert_eq!(count_references(&remote, "source-"), 0);
+    assert_eq!(clone.query("SELECT count(*), sum(kind = 'pending') FROM events"), "30003|1");
+}
+
+#[test]
+fn merge_of_work_from_before_two_upgrades_downloads_no_entry_that_the_store_has() {
+    let (remote, admin) = start_large_remote();
+    let [clone, late, current] = ["clone", "late", "current"].map(|it| remote.create_clone(it));
+    clone.commit_sql("UPDATE events SET kind = 'edited' WHERE id = 'e1'");
+    late.commit_sql("DELETE FROM events WHERE id = 'e2'");
+    for version in [2, 3] {
+        admin.migrate_to(version);
+        admin.push(PushOptions { store_timeout: Some(Duration::ZERO), ..SWITCH }).unwrap();
+        for _ in 0..30 {
+            let insert = "INSERT INTO events (issue_id, kind) VALUES ('b', hex(randomblob(1000)))";
+            admin.commit_sql(insert);
+            admin.sync();
+        }
+        current.migrate_and_sync(None, ConflictPolicy::Stop).unwrap();
+    }
+    late.migrate_and_sync(None, ConflictPolicy::Stop).unwrap();
+    clone.migrate_from_remote();
+    let report = clone.try_pull().unwrap();
+    assert_eq!(report.pulled_commit_count, 31);
+    assert!(report.bytes_received < 10_000, "{report:?}");
+    assert_eq!(clone.query("SELECT count(*), sum(kind = 'edited') FROM events"), "30061|1");
+    assert_converged(&remote, &[&clone, &late, &admin]);
+}

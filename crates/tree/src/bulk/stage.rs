@@ -20,8 +20,8 @@ use crate::parallel::run_in_parallel;
 use crate::tree::{KeyRange, Tree};
 
 /// The checkpoint is committed at most this many times during a stage, because each sync stalls
-/// the writers.
-const COMMITS_PER_STAGE: usize = 32;
+/// the writers and writes the whole index of their segments again.
+const COMMITS_PER_STAGE: usize = 16;
 
 /// Consumed input is released this many times during a stage.
 const RELEASES_PER_STAGE: usize = 8;

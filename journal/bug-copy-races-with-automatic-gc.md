@@ -23,7 +23,7 @@ has listed the directory, or read the collector's new segment, before that segme
 | **The collector waits between copying and removing** | Kept |
 
 The collector first makes all its copies durable. A copy of the clone that starts later finds them. One that started earlier needs the old
-segments, so the collector waits 3 s, plus the time that the store takes at 20 MiB/s. A copy is promised only while no command writes,
+segments, so the collector waits 3 s, plus the time that the store takes at 20 MiB/s, up to a minute. A copy is promised only while no command writes,
 so the next write ends the wait, and a clone that is in use keeps no garbage longer than before. An explicit `gc` ends it too.
 
 ## Cost

@@ -19,9 +19,8 @@ const AUTOMATIC_READER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A copy of a clone is whole if it reads at least this many bytes a second, after a start of this length.
 const COPY_BYTES_PER_SECOND: u64 = 20 << 20;
 const COPY_START_TIME: Duration = Duration::from_secs(3);
+const MAX_COPY_TIME: Duration = Duration::from_secs(60);
 const COPY_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// An explicit collection holds this lock of the clone's own store, so that an automatic one ends soon.
-const WAITING_COLLECTOR_LOCK: &str = "waiting-collector";
 
 /// What a garbage collection did, or would do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,7 +40,6 @@ pub(crate) fn collect_garbage(storage: &CloneStorage, is_dry_run: bool) -> Resul
         collector_timeout: storage.get_options().lock_timeout,
         ..GcOptions::default()
     };
-    let _lock = storage.get_stores().get_own_store().try_polled_lock(WAITING_COLLECTOR_LOCK);
     collect_stores(storage, options, false)
 }
 
@@ -68,11 +66,11 @@ fn wait_for_copies(storage: &CloneStorage, live_bytes: u64) {
     let (start_time, stores) = (Instant::now(), storage.get_stores());
     let read_generation = || storage.read_state().ok().map(|state| state.ancestry.generation);
     let (store, generation) = (stores.get_own_store(), read_generation());
-    while start_time.elapsed() < timeout
+    while start_time.elapsed() < timeout.min(MAX_COPY_TIME)
         && generation.is_some()
         && read_generation() == generation
         && !store.is_stale().unwrap_or(true)
-        && !store.is_polled_lock_held(WAITING_COLLECTOR_LOCK).unwrap_or(true)
+        && !store.is_collection_awaited().unwrap_or(true)
     {
         std::thread::sleep(COPY_POLL_INTERVAL);
     }

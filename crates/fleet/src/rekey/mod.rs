@@ -23,7 +23,7 @@ use crate::files::{evict_cached_pages, measure_disk_use};
 use crate::product::{BULK_TIMEOUT, Product, convert_path};
 use crate::record::Status;
 use crate::report::Distribution;
-use crate::time::{MILLISECOND, SECOND, sleep_for};
+use crate::time::{SECOND, sleep_for};
 
 const STATE_PATH: &str = ".anabranch/state";
 const STORE_PATH: &str = ".anabranch/store";
@@ -198,9 +198,7 @@ impl Benchmark<'_> {
         let store = DiskStore::open(Arc::new(OsFileSystem), &path)?;
         // This fails if it loses the race with the collection that the last write started.
         self.get_clone(clone_name).run_command(&["gc", "--auto"], BULK_TIMEOUT, None)?;
-        while store.is_collecting_garbage()? {
-            sleep_for(50 * MILLISECOND)?;
-        }
+        store.wait_for_collection(std::time::Duration::from_micros(BULK_TIMEOUT))?;
         Ok(store)
     }
 

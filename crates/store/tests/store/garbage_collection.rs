@@ -201,6 +201,40 @@ fn collection_is_due_early_on_a_nearly_full_disk() {
 }
 
 #[test]
+fn live_write_makes_no_collection_due_and_hides_no_garbage() {
+    let store = create_store(&SimulatedFileSystem::new(0));
+    store.write_reference("head", &put_tree(&store, create_leaves(0..80, 100_000))).unwrap();
+    collect(&store);
+    let write_version = |name, indexes| {
+        store.run_live_write(|| {
+            store
+                .write_reference(name, &put_tree(&store, create_leaves(indexes, 100_000)))
+                .unwrap();
+            assert!(!store.should_collect_garbage().unwrap());
+        });
+        store.should_collect_garbage().unwrap()
+    };
+    assert!(!write_version("second", 100..300));
+    put_tree(&store, create_leaves(1000..1300, 100_000));
+    assert!(write_version("third", 300..340));
+}
+
+#[test]
+fn garbage_that_is_written_during_a_collection_makes_another_due() {
+    let store = create_store(&SimulatedFileSystem::new(0));
+    store.write_reference("head", &put_tree(&store, create_leaves(0..20, 100_000))).unwrap();
+    let write_garbage = || {
+        put_tree(&store, create_leaves(100..300, 100_000));
+        Ok(Vec::new())
+    };
+    let options = GcOptions { extra_roots: Some(&write_garbage), ..GcOptions::default() };
+    store.collect_garbage(&options).unwrap();
+    assert!(store.should_collect_garbage().unwrap());
+    collect(&store);
+    assert!(!store.should_collect_garbage().unwrap());
+}
+
+#[test]
 fn request_during_a_collection_makes_another_due() {
     let store = create_store(&SimulatedFileSystem::new(0));
     store.write_reference("head", &put_tree(&store, create_leaves(0..80, 100_000))).unwrap();

@@ -31,6 +31,8 @@ const MAX_NEW_SEGMENTS: u64 = 32;
 
 /// The polled lock of [`DiskStore::run_live_write`].
 const LIVE_WRITE_LOCK: &str = "live-write";
+/// The polled lock of a process that waits for the running collection.
+const WAITER_LOCK: &str = "collector-waiter";
 
 /// The size of the collector's sequential reads. The kernel's readahead would queue megabytes, for
 /// which the reads and syncs of other processes would wait.
@@ -193,6 +195,16 @@ impl DiskStore {
         self.shared.control.is_locked(COLLECTOR_LOCK)
     }
 
+    /// Waits until no collection is running, or fails with [`StoreError::Busy`] after `timeout`.
+    pub fn wait_for_collection(&self, timeout: Duration) -> Result<()> {
+        self.lock_collector(timeout).map(drop)
+    }
+
+    /// Returns whether a process waits for the running collection, which should then not linger.
+    pub fn is_collection_awaited(&self) -> Result<bool> {
+        self.is_polled_lock_held(WAITER_LOCK)
+    }
+
     /// Makes a collection due, unless the store is tiny. Call it after releasing a large root,
     /// which shrinks the live size without growing the store.
     pub fn request_garbage_collection(&self) -> Result<()> {
@@ -296,6 +308,7 @@ impl DiskStore {
     }
 
     pub(super) fn lock_collector(&self, timeout: Duration) -> Result<Lock> {
+        let _waiter_lock = (!timeout.is_zero()).then(|| self.try_polled_lock(WAITER_LOCK));
         let lock = self.shared.control.lock(COLLECTOR_LOCK, LockMode::Exclusive, timeout)?;
         lock.ok_or_else(|| {
             StoreError::Busy(format!(

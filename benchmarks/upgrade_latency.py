@@ -95,7 +95,8 @@ class Benchmark:
         self.run_clone(name, "sql", edit, "--commit", f"Set the title to {title}")
 
     def measure_syncs(self, name: str, run: Callable[[], object]) -> None:
-        thread, samples, start = threading.Thread(target=run), [], time.monotonic()
+        thread, start = threading.Thread(target=run), time.monotonic()
+        samples: list[float] = []
         thread.start()
         while thread.is_alive():
             self.write_title("agent", "agent", str(len(samples)))
@@ -146,7 +147,9 @@ class Benchmark:
         self.push_backlog("late", LATE_COMMIT_COUNT, 1)
         self.run_clone("writer", "migrate", "--from", "generated/migrations", "--to", 2)
         self.measure_syncs("without a build", lambda: time.sleep(8))
-        self.measure_syncs("during the build", lambda: self.run_clone("writer", "push", "--upgrade"))
+        self.measure_syncs(
+            "during the build", lambda: self.run_clone("writer", "push", "--upgrade")
+        )
         if not backlog:
             return
         for name in ("late", "agent"):

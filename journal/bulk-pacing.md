@@ -73,3 +73,49 @@ commits every 50 ms. Limits between 2 and 8 MiB were not measured.
 
 The spill of the table is a third of the bytes, and the lineage and the spills of the indexes are another quarter.
 An index whose entries arrive in order could skip its spill. Collection frees whole segments, which is not paced.
+
+## A throttled disk
+
+The conclusion above, that the delay follows the bytes in flight and not the rate, is wrong for a disk with a quota.
+`benchmarks/disk_interference.py` on a virtual machine capped at 3,000 requests and 125 MiB a second gave these times for a small `fdatasync`:
+
+| Other writes | MiB/s | p50, ms | p99, ms |
+|---|---|---|---|
+| None | | 0.5 | 1.4 |
+| 1 MiB at a time, unlimited | 129 | 70 | 74 |
+| 64 KiB, unlimited | 128 | 70 | 89 |
+| 1 MiB, limited to 110 MiB/s | 107 | 0.8 | 4.5 |
+| 256 KiB, limited to 80 MiB/s | 77 | 0.4 | 1.2 |
+
+The disk grants a quota every 100 ms, and for reads and writes separately. Once it is used up, everything waits for the next period.
+
+| Option | Outcome |
+|---|---|
+| Fewer bytes in flight | No effect, as the third row shows |
+| A pause in proportion to each transfer's duration | Rejected without code. A pause saves up quota, so the rate settles at exactly the cap |
+| A fixed rate | It wastes a fast disk, and still saturates a slower one |
+| **80% of the rate of the last half second in which transfers stalled** | Kept, with a probe for more after 1 to 60 s |
+
+In the simulation in `rate_control.rs`, transfers get 83% of the quota, and a sync would wait more than 5 ms during 0.35% of the time. A disk that stalls for half a
+second in every 20 keeps 82% of its throughput. Three other sources of bursts had to join the limit:
+
+- A checkpoint's `fdatasync` wrote the segment's whole index, up to 32 MB, at once. A throttled thread now sends the dirty pages in parts first.
+- The collector and the compaction read scattered chunks. With the 256 KiB windows of bulk threads they would read the whole store, so they read only the
+  chunk, and each request counts as 48 KiB.
+- The collector's fixed rates were 100 and 200 MiB/s. Both are now 90.
+
+## The bytes of a rekey
+
+Counted with `strace` for 5 million events on four threads, in MiB:
+
+| Written | Size | Needed by the format |
+|---|---|---|
+| Spill of the rows, also read back | 666 | no |
+| Spills of two indexes, also read back | 234 | no |
+| Rows and lineage | 798 | yes |
+| Two indexes | 238 | yes |
+| Segment indexes, at 32 checkpoints a stage | 83 and more through mappings | once |
+
+The writes are 1.9 times the roofline of 1,036 MiB, and the spills are almost all of the excess. They cannot stay in memory, since 50 million events spill 9 GB and
+a checkpoint needs them on disk. Checkpoints now come 16 times a stage, which halves the rewriting of segment indexes. By arithmetic that is 1 GB of 22 at full size; it
+was not measured apart. The profile is still flat: LZ4 16%, copying 11%, SHA-256 8%.

@@ -24,7 +24,7 @@ by subtraction, about half of the 18 GB of growth.
 Pulling as a step of its own changed what a failure means. If the clone's work conflicted with the
 pulled commits, `migrate` failed, although the migration itself was sound. The kept form changes
 nothing in that case, and falls back to propagating backwards. The next sync then reports the
-conflict, as it would have without an upgrade.
+conflict, as it would have without an upgrade. [Building ahead](building-ahead.md) has the cost of that case.
 
 ## Figures
 

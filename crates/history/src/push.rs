@@ -71,6 +71,10 @@ impl Push {
         self.list_writes().map(count_writes).fold(0, usize::saturating_add).max(guarded_row_count)
     }
 
+    fn has_commit(&self, id: crate::CommitId) -> bool {
+        self.commits.iter().any(|commit| commit.id() == id)
+    }
+
     fn is_writing_any(&self, rows: &HashSet<&RowId>) -> bool {
         self.list_writes().any(|&(table, ref writes)| match writes {
             TableWrites::Rows(writes) => {
@@ -224,7 +228,8 @@ impl History {
         is_expensive: bool,
     ) -> Result<MergeOutcome> {
         if let [push @ Push { prepared: Some(prepared), .. }] = pushes
-            && let Some(resolution) = prepared.merged.entry.find_plain_resolution(&push.commits)
+            && let Some(resolution) =
+                prepared.merged.entry.find_plain_resolution(|id| push.has_commit(id))
         {
             let commits = [&push.commits, std::slice::from_ref(resolution)].concat();
             let resolved = Push { commits, policy: None, ..Push::clone(push) };
@@ -233,7 +238,7 @@ impl History {
             };
             return match merge(&resolved, true)? {
                 MergeOutcome::Merged(merged)
-                    if merged.entry.find_plain_resolution(&push.commits).is_some() =>
+                    if merged.entry.find_plain_resolution(|id| push.has_commit(id)).is_some() =>
                 {
                     Ok(MergeOutcome::Merged(merged))
                 }

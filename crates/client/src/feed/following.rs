@@ -8,9 +8,9 @@ use anabranch_base::ErrorCode;
 use super::wait_for_commit;
 use crate::connections::ConnectionCache;
 use crate::storage::CloneStorage;
-use crate::sync::pull_branch;
+use crate::sync::pull_without_report;
 use crate::upgrade::migrate_clone;
-use crate::{ConflictPolicy, Error, MigrationSource, Result, VersionError, Warning};
+use crate::{Error, MigrationSource, Result, VersionError, Warning};
 
 /// How often the stop flag is read while the remote has nothing new, and the pause after a failure.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -66,7 +66,7 @@ fn pull_new_commits(
         return Ok(false);
     }
     let start_time = Instant::now();
-    match pull_branch(storage, connections, options.remote, ConflictPolicy::Stop) {
+    match pull_without_report(storage, connections, options.remote) {
         Err(Error::SchemaVersion(VersionError::Older { .. })) if options.should_migrate => {
             migrate_clone(storage, connections, MigrationSource::Remote, None)?;
         }

@@ -11,8 +11,8 @@ use super::transaction::OpenTransaction;
 use super::{Connection, ScriptOptions};
 use crate::commit::{check_message_length, commit_workspace};
 use crate::commit_factory::CommitFactory;
-use crate::sync::{pull_branch, sync_transaction};
-use crate::{ConflictPolicy, Error, Result};
+use crate::sync::{pull_without_report, sync_transaction};
+use crate::{Error, Result};
 
 pub(super) const MODE_SETTING: &str = "commit_mode";
 pub(super) const MESSAGE_SETTING: &str = "commit_message";
@@ -192,7 +192,7 @@ impl Connection {
         let (Error::ClaimLost(reason) | Error::ClaimStale(reason)) = error else {
             return forbid_retry(error);
         };
-        match pull_branch(&self.storage, &self.connections, None, ConflictPolicy::Stop) {
+        match pull_without_report(&self.storage, &self.connections, None) {
             Err(error) if error.get_code() != ErrorCode::Unavailable => error,
             _ => Error::Serialization(reason),
         }

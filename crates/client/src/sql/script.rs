@@ -13,8 +13,8 @@ use super::transaction::OpenTransaction;
 use super::{Connection, has_side_effects};
 use crate::commit::commit_workspace;
 use crate::commit_factory::CommitFactory;
-use crate::sync::pull_branch;
-use crate::{ConflictPolicy, Error, Result, SyncReport};
+use crate::sync::pull_without_report;
+use crate::{Error, Result, SyncReport};
 
 /// The savepoint that a `ROLLBACK` inside a script returns to. No identifier can spell it.
 const SCRIPT_SAVEPOINT: &str = "\0script";
@@ -171,7 +171,7 @@ impl Connection {
             }
             rerun_count += 1;
             sink.discard_results();
-            pull_branch(&self.storage, &self.connections, None, ConflictPolicy::Stop)?;
+            pull_without_report(&self.storage, &self.connections, None)?;
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::{DecodeError, decode, encode};
-use anabranch_history::Commit;
+use anabranch_history::{Commit, CommitId};
 use anabranch_store::ChunkHash;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,9 @@ use super::{PushProgress, Upstream};
 
 /// The annotation of a state whose own marks are the newest ones. No encoded mark is this short.
 const UNCHANGED_MARK: &[u8] = &[0];
+
+/// The most unreported commits of one upstream. At this number, a push sends no policy.
+pub(crate) const MAX_UNREPORTED_COUNT: usize = 8;
 
 /// The part of a clone's state that says what its remotes may have received.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -37,6 +40,9 @@ pub(crate) struct DeliveryState {
     /// The remote and the name of each branch that has taken another upstream while a push was in doubt.
     unsettled_branches: BTreeSet<(String, String)>,
     mark_storage: MarkStorage,
+    /// The remote, the branch and the last commit of each unanswered push, oldest first. The remote may have
+    /// resolved its conflicts, and no command has reported that. This outlasts the doubt.
+    unreported_commits: Vec<(String, String, CommitId)>,
 }
 
 /// Where the next push records that its commits are in doubt. See `journal/deferred-push-mark.md`.
@@ -95,6 +101,36 @@ impl DeliveryState {
         if !self.has_pushed() {
             progress.mark_settled();
         }
+    }
+
+    /// Records that the unanswered pushes of `progress` to `upstream` need a report.
+    pub fn record_unreported_pushes(&mut self, upstream: &Upstream, progress: &PushProgress) {
+        for &id in progress.list_marks() {
+            let known = self.list_unreported_commits(upstream);
+            if known.len() < MAX_UNREPORTED_COUNT && !known.contains(&id) {
+                self.unreported_commits.push((
+                    upstream.remote.clone(),
+                    upstream.branch.clone(),
+                    id,
+                ));
+            }
+        }
+        // A deleted branch never gets its report.
+        let excess_count = self.unreported_commits.len().saturating_sub(4 * MAX_UNREPORTED_COUNT);
+        self.unreported_commits.drain(..excess_count);
+    }
+
+    pub fn list_unreported_commits(&self, upstream: &Upstream) -> Vec<CommitId> {
+        let own =
+            self.unreported_commits.iter().filter(|it| Upstream::new(&it.0, &it.1) == *upstream);
+        own.map(|(.., id)| *id).collect()
+    }
+
+    /// Records that a command reports the final outcome of the pushes to `upstream` that ended with `ids`.
+    pub fn record_report(&mut self, upstream: &Upstream, ids: &[CommitId]) {
+        self.unreported_commits.retain(|(remote, branch, id)| {
+            !ids.contains(id) || Upstream::new(remote, branch) != *upstream
+        });
     }
 
     /// Records that the clone's token may not push. Its doubts can then only end as those of a copy do.

@@ -106,6 +106,11 @@ impl PushProgress {
         !self.last_commits_in_doubt.is_empty()
     }
 
+    /// Returns the last commit of each unanswered push that no later push included.
+    pub fn list_marks(&self) -> &[CommitId] {
+        &self.last_commits_in_doubt
+    }
+
     /// Returns whether the commit with `id` is the last one of an unanswered push.
     pub fn ends_push_in_doubt(&self, id: CommitId) -> bool {
         self.last_commits_in_doubt.contains(&id)

@@ -52,6 +52,13 @@ pub(crate) struct CloneMode {
 }
 
 impl CloneState {
+    /// Keeps the pushes of the current branch that are in doubt until a command reports their outcome.
+    pub fn record_unreported_pushes(&mut self) {
+        if let Some(upstream) = &self.branch.upstream {
+            self.delivery.record_unreported_pushes(upstream, &self.branch.progress);
+        }
+    }
+
     /// Returns whether a push of the current branch may still reach the remote.
     pub fn has_push_in_doubt(&self) -> bool {
         self.branch.progress.has_commits_in_doubt() || self.delivery.claim_in_doubt.is_some()

@@ -68,6 +68,13 @@ impl Update {
 
     /// Starts a change of the clone's state under `lock`.
     pub fn begin_with_lock(storage: &CloneStorage, lock: Arc<CloneLock>) -> Result<Self> {
+        let mut update = Self::load(storage, lock)?;
+        // Any change can end the doubt.
+        update.state.record_unreported_pushes();
+        Ok(update)
+    }
+
+    fn load(storage: &CloneStorage, lock: Arc<CloneLock>) -> Result<Self> {
         let stored = register_clone(storage, &lock, MissingChunkPolicy::Download)?;
         let workspace = Workspace::clone(&*storage.get_cache().load_workspace(stored)?);
         Ok(Self::new(storage, lock, workspace.state.clone(), workspace))
@@ -127,7 +134,7 @@ impl Update {
             true => CloneLock::acquire_despite_claim(&self.storage, || Ok(())),
             false => CloneLock::acquire(&self.storage),
         };
-        let resumed = lock.and_then(|lock| Self::begin_with_lock(&self.storage, lock));
+        let resumed = lock.and_then(|lock| Self::load(&self.storage, lock));
         let resumed = resumed.map_err(|error| self.convert_error(error))?;
         *self = Self { oldest_version, may_have_pushed, is_claiming, ..resumed };
         Ok(value)

@@ -8,7 +8,7 @@ use anabranch_protocol::{PushStatus, SyncRequest};
 use anabranch_table::{ChainHash, SchemaVersion};
 
 use super::exchange::{Exchange, Interruption, StepResult};
-use super::remote_resolution::report_resolutions;
+use super::remote_resolution::{list_unreported_commits, record_push_outcome};
 use super::round_trip::{PullTarget, ReceivedReply, make_round_trip};
 use super::sent_commits::SentCommits;
 use crate::Error;
@@ -118,7 +118,7 @@ fn push_batch(
             sent.record_acceptance(exchange.update, *entry, must_restart)?;
             exchange.report.acknowledged_commits.extend(visible_ids);
         }
-        _ if is_unanswered => {}
+        _ if is_unanswered => exchange.update.state.record_unreported_pushes(),
         _ => sent.record_refusal(exchange.update, must_restart)?,
     }
     let received = match result {
@@ -129,7 +129,7 @@ fn push_batch(
         result => result?,
     };
     exchange.report.dropped_rows.extend_from_slice(&received.reply.dropped_rows);
-    report_resolutions(exchange, &received.reply.resolutions)?;
+    record_push_outcome(exchange, batch, &received.reply)?;
     if must_restart { Err(Interruption::Restart) } else { Ok(received) }
 }
 
@@ -160,7 +160,7 @@ fn create_request(exchange: &Exchange, batch: &[PendingCommit], plan: PushPlan) 
         commits,
         claim_guard: plan.claim.map(|claim| claim.guard.clone()),
         policy: plan.policy.cloned().map(Box::new),
-        has_commits_in_doubt: exchange.update.state.branch.progress.has_commits_in_doubt(),
+        unreported_commits: list_unreported_commits(exchange),
         ..SyncRequest::default()
     }
 }

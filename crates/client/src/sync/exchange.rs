@@ -67,6 +67,8 @@ pub(super) struct Exchange<'a> {
     pub has_discarded_claim: bool,
     /// The commits that the remote has made for the clone's policy, and that no pull has brought yet.
     pub unpulled_resolution_count: u64,
+    /// Whether the caller shows the report, so that it can have the resolutions of earlier pushes.
+    pub is_reported: bool,
 }
 
 impl<'a> Exchange<'a> {
@@ -90,6 +92,7 @@ impl<'a> Exchange<'a> {
             has_seen_change: false,
             has_discarded_claim: false,
             unpulled_resolution_count: 0,
+            is_reported: false,
         })
     }
 
@@ -184,6 +187,7 @@ impl<'a> Exchange<'a> {
             return Ok((value, false));
         }
         self.has_seen_change = true;
+        self.update.state.record_unreported_pushes();
         self.remote.identity = Some(create_identity(self.update, &self.remote.upstream.remote)?);
         Ok((value, self.is_url_outdated() || !released.is_extended_by(self.update)))
     }

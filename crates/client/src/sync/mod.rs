@@ -48,6 +48,7 @@ use self::other_remotes::select_upstream;
 use self::pull::{pull_entries, pull_older_version};
 pub use self::push::PushOptions;
 use self::push::{PushResult, push_commits};
+use self::remote_resolution::report_missed_resolutions;
 pub use self::remote_upgrade::UpgradeMode;
 pub use self::report::SyncReport;
 pub(crate) use self::scripts::run_scripts;
@@ -81,7 +82,7 @@ pub(crate) fn sync_script(
     policy: ConflictPolicy,
 ) -> Result<SyncReport> {
     settle_request(Update::begin(storage)?, connections, |update| {
-        sync_named_branch(update, connections, branch_name, policy)
+        sync_named_branch(update, connections, branch_name, policy, true)
     })
 }
 
@@ -91,6 +92,7 @@ fn sync_named_branch(
     connections: &ConnectionCache,
     branch_name: Option<&str>,
     policy: ConflictPolicy,
+    is_reported: bool,
 ) -> Result<SyncReport> {
     let current_name = &update.state.branch_name;
     if let Some(name) = branch_name.filter(|name| name != current_name) {
@@ -100,7 +102,7 @@ fn sync_named_branch(
             format!("run `anabranch switch {name}`, then repeat the command"),
         ));
     }
-    run_command(update, connections, None, |exchange| push_and_pull(exchange, policy))
+    run_steps(update, connections, None, is_reported, |exchange| push_and_pull(exchange, policy))
 }
 
 /// Syncs after a transaction on `branch_name` that [`crate::CommitMode::Sync`] has committed. Nobody reads
@@ -110,7 +112,13 @@ pub(crate) fn sync_transaction(
     connections: &ConnectionCache,
     branch_name: &str,
 ) -> Result<SyncReport> {
-    sync_named_branch(Update::begin(storage)?, connections, Some(branch_name), ConflictPolicy::Stop)
+    sync_named_branch(
+        Update::begin(storage)?,
+        connections,
+        Some(branch_name),
+        ConflictPolicy::Stop,
+        false,
+    )
 }
 
 /// Implements [`crate::Repository::push`].
@@ -140,10 +148,22 @@ pub(crate) fn pull_branch(
     remote: Option<&str>,
     policy: ConflictPolicy,
 ) -> Result<SyncReport> {
-    run_command(Update::begin(storage)?, connections, remote, |exchange| {
-        select_upstream(exchange, Attachment::Pull)?;
-        pull_entries(exchange, None, policy, None)
-    })
+    run_command(Update::begin(storage)?, connections, remote, |it| attach_and_pull(it, policy))
+}
+
+/// Pulls without a policy, for a caller that shows no report.
+pub(crate) fn pull_without_report(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    remote: Option<&str>,
+) -> Result<SyncReport> {
+    let steps = |exchange: &mut Exchange| attach_and_pull(exchange, ConflictPolicy::Stop);
+    run_steps(Update::begin(storage)?, connections, remote, false, steps)
+}
+
+fn attach_and_pull(exchange: &mut Exchange, policy: ConflictPolicy) -> StepResult<()> {
+    select_upstream(exchange, Attachment::Pull)?;
+    pull_entries(exchange, None, policy, None)
 }
 
 impl Update {
@@ -194,7 +214,19 @@ fn run_command(
     remote: Option<&str>,
     steps: impl Fn(&mut Exchange) -> StepResult<()>,
 ) -> Result<SyncReport> {
+    run_steps(update, connections, remote, true, steps)
+}
+
+/// Like [`run_command`]. Unless `is_reported`, nobody reads the report.
+fn run_steps(
+    update: Update,
+    connections: &ConnectionCache,
+    remote: Option<&str>,
+    is_reported: bool,
+    steps: impl Fn(&mut Exchange) -> StepResult<()>,
+) -> Result<SyncReport> {
     Exchange::run_operation(update, connections, remote, LockPolicy::Release, |exchange| {
+        exchange.is_reported = is_reported;
         let result = exchange.run_with_restarts(&steps).inspect_err(|error| {
             if let Error::SchemaVersion(VersionError::Undeliverable { .. }) = error {
                 exchange.run_with_restarts(&steps).ok();
@@ -204,6 +236,7 @@ fn run_command(
             let branch = exchange.update.state.branch.clone();
             keep_repeated_commits(exchange.update, &branch, error)
         });
+        let result = result.and_then(|()| report_missed_resolutions(exchange));
         result.map_err(|cause| exchange.report.add_resolution_to(cause))
     })
 }

@@ -4,8 +4,6 @@
 //! other than a commit, or else the operation has restarted. So the mirror has every entry that the
 //! clone has pulled, and every commit that the clone knows to be acknowledged.
 
-use std::collections::HashSet;
-
 use anabranch_base::ErrorCode;
 use anabranch_history::{Commit, Conflict, HistoryError};
 use anabranch_mirror::{Mirror, MirrorError, MissingHistory, VersionRange};
@@ -14,7 +12,6 @@ use anabranch_table::SchemaVersion;
 use super::exchange::{Exchange, Interruption, StepResult};
 use super::log_retention::{find_longer_log, retain_own_log};
 use super::push::Refusal;
-use super::remote_resolution::report_missed_resolutions;
 use super::round_trip::{FetchedMirror, PullTarget, fetch_mirror};
 use crate::merging::{MergeSource, Merging, keep_undeliverable_commits};
 use crate::remote::{create_version_error, require_common_chain, require_same_version};
@@ -162,7 +159,6 @@ fn merge_mirror(
 ) -> Result<()> {
     require_common_chain(exchange.update.get_head(), mirror.branch.get_chain(), "the remote")?;
     require_last_entry(exchange.update, mirror)?;
-    report_missed_resolutions(exchange, &mirror.branch, pending)?;
     let Exchange { update, connections, report, is_first_push, unpulled_resolution_count, .. } =
         exchange;
     keep_undeliverable_commits(update, &mirror.branch, pending)?;
@@ -177,12 +173,8 @@ fn merge_mirror(
         let (mirror, refusals) = (mirror.hash, refusals.to_vec());
         let source = MergeSource::Remote { mirror, refusals, checks_late_commits: true };
         let merging = Merging::new(update, connections, source).without_fetching();
-        let mut merged = merging.with_accepted_consequences(is_only_author).run(policy)?;
-        // A choice for the uncommitted changes can repeat the remote's choice for the commits.
-        let listed: HashSet<_> = report.writes.discarded.iter().map(ToString::to_string).collect();
-        merged.writes.discarded.retain(|it| listed.is_empty() || !listed.contains(&it.to_string()));
-        report.resolved_conflict_count += merged.resolved_conflict_count;
-        report.writes.append_listing(merged.writes);
+        let merged = merging.with_accepted_consequences(is_only_author).run(policy)?;
+        report.add_resolution(merged.resolved_conflict_count, merged.writes);
         // The commits that the merge found in the mirror were delivered by an unanswered push.
         let unpushed_count = pending.iter().filter(|commit| commit.is_visible()).count() as u64;
         known_count += unpushed_count.saturating_sub(merged.merged_commit_count);

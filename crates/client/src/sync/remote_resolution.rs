@@ -1,14 +1,16 @@
 //! Lets the remote resolve the plain conflicts of a sync, and reports that as the clone's own resolution.
 //!
-//! The clone stores nothing for it. If the reply is lost, the commits stay in doubt, and the push or the
-//! pull that finds them in the remote's log reports their resolution.
+//! An answered push stores nothing for it. The last commit of an unanswered one stays in the clone's state,
+//! even after its doubt has ended, until a sync, a push or a pull has asked the remote for its resolution.
 
 use anabranch_history::resolve::WriteReport;
-use anabranch_history::{Branch, Commit, LogTimeline, PushPolicy};
+use anabranch_history::{Commit, CommitId, PushPolicy};
+use anabranch_protocol::{PushStatus, SyncReply, SyncRequest};
 
 use super::exchange::Exchange;
 use crate::commit_factory::CommitFactory;
-use crate::storage::Update;
+use crate::pending::PendingCommit;
+use crate::storage::{MAX_UNREPORTED_COUNT, Update};
 use crate::{ConflictPolicy, Result, WriteListing};
 
 /// Returns what the remote needs to resolve by `policy`, if the upstream has the branch's pulled entries.
@@ -17,7 +19,9 @@ pub(super) fn create_push_policy(update: &Update, policy: ConflictPolicy) -> Opt
         return None;
     };
     let options = update.storage.get_options();
-    (branch.progress.common_index == branch.published.index).then(|| PushPolicy {
+    let unreported = update.state.delivery.list_unreported_commits(branch.upstream.as_ref()?);
+    let has_pulled_entries = branch.progress.common_index == branch.published.index;
+    (has_pulled_entries && unreported.len() < MAX_UNREPORTED_COUNT).then(|| PushPolicy {
         winner,
         author: options.get_author(),
         time: CommitFactory::new(options).get_time(),
@@ -25,9 +29,51 @@ pub(super) fn create_push_policy(update: &Update, policy: ConflictPolicy) -> Opt
     })
 }
 
-/// Adds `resolutions`, which the remote has made for the clone's commits, to the report.
-pub(super) fn report_resolutions(exchange: &mut Exchange, resolutions: &[Commit]) -> Result<()> {
-    let Exchange { update, report, unpulled_resolution_count, .. } = exchange;
+/// Returns the last commits of the unanswered pushes whose resolutions `exchange` is to report.
+pub(super) fn list_unreported_commits(exchange: &Exchange) -> Vec<CommitId> {
+    match exchange.is_reported {
+        true => exchange.update.state.delivery.list_unreported_commits(&exchange.remote.upstream),
+        false => Vec::new(),
+    }
+}
+
+/// Reports the resolutions of `reply`, which answers the push of `batch`.
+pub(super) fn record_push_outcome(
+    exchange: &mut Exchange,
+    batch: &[PendingCommit],
+    reply: &SyncReply,
+) -> Result<()> {
+    exchange.unpulled_resolution_count += report_resolutions(exchange, &reply.resolutions)?;
+    if exchange.is_reported && matches!(reply.push_status, Some(PushStatus::Accepted(_))) {
+        let ids = Vec::from_iter(batch.iter().map(|pending| pending.commit.id()));
+        exchange.update.state.delivery.record_report(&exchange.remote.upstream, &ids);
+    }
+    Ok(())
+}
+
+/// Reports the resolutions of the unanswered pushes whose doubt has ended without a further push.
+pub(super) fn report_missed_resolutions(exchange: &mut Exchange) -> Result<()> {
+    let ids = list_unreported_commits(exchange);
+    if ids.is_empty() || exchange.update.state.branch.progress.has_commits_in_doubt() {
+        return Ok(());
+    }
+    let request = SyncRequest { unreported_commits: ids.clone(), ..SyncRequest::default() };
+    // The command has succeeded, so a failed request leaves the report to the next one.
+    if let (Ok(response), false) =
+        exchange.run_unlocked(|it, stores| it.send_request(stores, request))?
+    {
+        let later_writes = std::mem::take(&mut exchange.report.writes);
+        let result = report_resolutions(exchange, &response.reply.resolutions);
+        exchange.report.add_resolution(0, later_writes);
+        result?;
+        exchange.update.state.delivery.record_report(&exchange.remote.upstream, &ids);
+    }
+    Ok(())
+}
+
+/// Adds those of `resolutions` to the report that it lacks, and returns their number.
+fn report_resolutions(exchange: &mut Exchange, resolutions: &[Commit]) -> Result<u64> {
+    let (Exchange { update, report, .. }, mut added_count) = (exchange, 0);
     for commit in resolutions {
         if report.acknowledged_commits.contains(&commit.id()) {
             continue;
@@ -35,23 +81,8 @@ pub(super) fn report_resolutions(exchange: &mut Exchange, resolutions: &[Commit]
         let writes = WriteReport::from_plain_resolution(commit);
         let listing = WriteListing::from_report(update.get_history(), update.get_head(), &writes)?;
         report.acknowledged_commits.push(commit.id());
-        report.resolved_conflict_count += writes.count_discarded_rows();
-        report.writes.append_listing(listing);
-        *unpulled_resolution_count += 1;
+        report.add_resolution(writes.count_discarded_rows(), listing);
+        added_count += 1;
     }
-    Ok(())
-}
-
-/// Reports the resolutions that `mirror` has for those of `pending` that an unanswered push has delivered.
-pub(super) fn report_missed_resolutions(
-    exchange: &mut Exchange,
-    mirror: &Branch,
-    pending: &[Commit],
-) -> Result<()> {
-    if !exchange.update.state.branch.progress.has_commits_in_doubt() {
-        return Ok(());
-    }
-    let history = exchange.update.get_history();
-    let timeline = LogTimeline::for_commits(history, mirror, &[]);
-    report_resolutions(exchange, &history.list_plain_resolutions(mirror, &timeline, pending)?)
+    Ok(added_count)
 }

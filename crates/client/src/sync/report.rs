@@ -1,5 +1,6 @@
 //! The result of an exchange with a remote.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anabranch_history::CommitId;
@@ -38,6 +39,16 @@ pub struct SyncReport {
     pub bytes_sent: u64,
     /// The total length of the responses.
     pub bytes_received: u64,
+}
+
+impl SyncReport {
+    /// Adds a resolution. It can discard a write again that an earlier one has discarded.
+    pub(super) fn add_resolution(&mut self, conflict_count: usize, mut writes: WriteListing) {
+        let listed: HashSet<_> = self.writes.discarded.iter().map(ToString::to_string).collect();
+        writes.discarded.retain(|it| listed.is_empty() || !listed.contains(&it.to_string()));
+        self.resolved_conflict_count += conflict_count;
+        self.writes.append_listing(writes);
+    }
 }
 
 /// Measures the traffic of one operation on a connection that outlives it.

@@ -149,12 +149,14 @@ impl History {
         Ok(true)
     }
 
-    /// Returns the commits with which the remote has resolved pushes that ended with one of `commits`.
+    /// Returns the commits with which the remote has resolved pushes that ended with one of `commits`,
+    /// given ancestors first, or with one of `earlier_ids`.
     pub fn list_plain_resolutions(
         &self,
         branch: &Branch,
         timeline: &dyn Timeline,
         commits: &[Commit],
+        earlier_ids: &[CommitId],
     ) -> Result<Vec<Commit>> {
         let nodes = self.get_nodes();
         let first_position = match commits.first().and_then(|commit| commit.parents.first()) {
@@ -162,9 +164,10 @@ impl History {
             _ => 0,
         };
         let (reader, mut positions) = (TimelineReader::new(self, branch, timeline), Vec::new());
-        for commit in commits {
-            positions
-                .extend(reader.find_commit(&commit.id(), first_position)?.map(|it| it.position));
+        let ids = Vec::from_iter(commits.iter().map(Commit::id).chain(earlier_ids.iter().copied()));
+        for (index, id) in ids.iter().enumerate() {
+            let first_position = if index < commits.len() { first_position } else { 0 };
+            positions.extend(reader.find_commit(id, first_position)?.map(|it| it.position));
         }
         positions.sort_unstable();
         let (mut resolutions, mut searched_position) = (Vec::new(), 0);
@@ -174,20 +177,23 @@ impl History {
             }
             let entry = branch.find_entry_at(nodes, position)?;
             searched_position = entry.get_end_position();
-            resolutions.extend(entry.find_plain_resolution(commits).cloned());
+            resolutions.extend(entry.find_plain_resolution(|id| ids.contains(&id)).cloned());
         }
         Ok(resolutions)
     }
 }
 
 impl Entry {
-    /// Returns the last commit, if the remote has made it for a push that ended with one of `commits`.
-    pub(crate) fn find_plain_resolution(&self, commits: &[Commit]) -> Option<&Commit> {
+    /// Returns the last commit, if the remote has made it for a push whose commits `is_pushed` accepts.
+    pub(crate) fn find_plain_resolution(
+        &self,
+        is_pushed: impl Fn(CommitId) -> bool,
+    ) -> Option<&Commit> {
         let [.., pushed, last] = &self.commits[..] else { return None };
         // A push can also copy such a commit from another log.
         let is_resolution = last.commit.nonce == derive_nonce(pushed.commit.id())
-            && commits.contains(&pushed.commit)
-            && !commits.contains(&last.commit);
+            && is_pushed(pushed.commit.id())
+            && !is_pushed(last.commit.id());
         is_resolution.then_some(&last.commit)
     }
 }

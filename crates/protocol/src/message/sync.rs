@@ -126,8 +126,8 @@ pub struct SyncRequest {
     pub scripts: Option<Box<ScriptRequest>>,
     /// If set, the leader resolves the plain conflicts of `commits` instead of refusing them.
     pub policy: Option<Box<PushPolicy>>,
-    /// Whether an earlier request may have delivered some of `commits`, perhaps with a policy.
-    pub has_commits_in_doubt: bool,
+    /// The last commits of unanswered pushes, whose resolutions the reply is to have.
+    pub unreported_commits: Vec<CommitId>,
 }
 
 impl SyncRequest {
@@ -198,8 +198,8 @@ pub struct SyncReply {
     pub root: Option<Box<Root>>,
     /// The answer to [`SyncRequest::scripts`], if the request had any.
     pub script_status: Option<ScriptStatus>,
-    /// If the push was accepted, the commits that a [`SyncRequest::policy`] has added for its commits, in
-    /// this request or an earlier one.
+    /// The commits that a [`SyncRequest::policy`] has added, in this request or an earlier one, for the
+    /// accepted commits of a request with a policy and for [`SyncRequest::unreported_commits`].
     pub resolutions: Vec<Commit>,
 }
 

@@ -63,7 +63,7 @@ impl ClientService {
             scripts,
             // The push ignores a policy with another author, which matters only if it conflicts.
             policy: _,
-            has_commits_in_doubt: _,
+            unreported_commits: _,
         } = request;
         scripts.iter().try_for_each(|scripts| require_author(token, &scripts.author))?;
         let commits = list_foreign_commits(token, commits);

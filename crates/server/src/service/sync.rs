@@ -39,6 +39,8 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_INLINE_ENTRY_COUNT: u64 = 4;
 /// A reply lists at most this many rows that `ON DUPLICATE COLLAPSE` dropped.
 const MAX_DROPPED_ROW_COUNT: usize = 100;
+/// Each of these commits is sought in the whole log.
+const MAX_UNREPORTED_COUNT: usize = 64;
 
 /// What a sync asks about, apart from its push.
 struct SyncScope {
@@ -52,6 +54,7 @@ struct SyncScope {
     script_status: Option<ScriptStatus>,
     /// The accepted commits, if a policy may have resolved conflicts of them.
     resolvable_commits: Vec<Commit>,
+    unreported_commits: Vec<CommitId>,
 }
 
 pub(crate) struct SyncHandler {
@@ -85,8 +88,9 @@ impl SyncHandler {
             root,
             scripts,
             policy,
-            has_commits_in_doubt,
+            unreported_commits,
         } = request;
+        check_limit("unreported commits", unreported_commits.len(), MAX_UNREPORTED_COUNT)?;
         self.cluster.get_node()?.check_receipt(&receipt)?;
         let mut scope = SyncScope {
             path,
@@ -97,6 +101,7 @@ impl SyncHandler {
             earlier_log: None,
             script_status: None,
             resolvable_commits: Vec::new(),
+            unreported_commits,
         };
         if commits.is_empty() && scripts.is_none() {
             if let Some(report) = scope.pull.as_ref().and_then(|pull| pull.build) {
@@ -133,8 +138,7 @@ impl SyncHandler {
             return self.handle_scripts(&state, scope, &clone, call).await;
         }
         let token_id = Some(authorization.token.id);
-        let resolvable_commits =
-            (policy.is_some() || has_commits_in_doubt).then(|| commits.clone());
+        let resolvable_commits = policy.is_some().then(|| commits.clone());
         let policy = policy.filter(|it| require_author(&authorization.token, &it.author).is_ok());
         let policy = policy.map(|policy| *policy);
         let push = Push { commits, claim_guard, policy, token_id, prepared: None };
@@ -277,6 +281,7 @@ impl SyncHandler {
         self.metrics.pulls.add(u64::from(scope.pull.is_some()));
         let is_cheap = entry_count <= MAX_INLINE_ENTRY_COUNT
             && scope.resolvable_commits.len() as u64 <= MAX_INLINE_ENTRY_COUNT
+            && scope.unreported_commits.is_empty()
             && scope.earlier_log.is_none();
         let create_reply = move |handler: &Self| {
             let log = state.get_log(&scope.path)?;
@@ -313,6 +318,7 @@ impl SyncHandler {
                     &log.branch,
                     &log.index,
                     &scope.resolvable_commits,
+                    &scope.unreported_commits,
                 )?,
             }))
         };

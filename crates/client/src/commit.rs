@@ -101,7 +101,8 @@ pub(crate) fn run_merge(
     start: &Branch,
     request: MergeRequest,
 ) -> Result<Result<Branch, Conflict>> {
-    Ok(match history.merge_and_separate(start, &LogTimeline::default(), request)?.0 {
+    let timeline = LogTimeline::for_commits(history, start, request.commits);
+    Ok(match history.merge_and_separate(start, &timeline, request)?.0 {
         MergeOutcome::Merged(merged) => Ok(merged.branch),
         MergeOutcome::Unchanged => Ok(start.clone()),
         MergeOutcome::Conflicted(mut conflicted) => Err(conflicted.conflicts.swap_remove(0)),

@@ -28,7 +28,8 @@ pub(super) fn list_unrepeated_commits(
     let history = workspace.get_history();
     let mut missing = history.list_missing_and_repeated_commits(target, timeline, commits)?;
     if missing.iter().all(|(_, repetition)| repetition.is_none()) {
-        return Ok(missing.into_iter().map(|(commit, _)| commit).collect());
+        // Collecting in place would keep the far larger allocation of the accepted commits.
+        return Ok(missing.iter().map(|(commit, _)| commit.clone()).collect());
     }
     // An amendment of a graft has no effect, so a commit that is reverted must be reported too.
     let amendments = missing.iter().flat_map(|(commit, _)| &commit.amendments);

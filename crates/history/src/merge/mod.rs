@@ -64,7 +64,7 @@ use crate::base_view::LineageView;
 pub(crate) use crate::compute_copy_identity;
 use crate::effect::{BaseEffect, VersionEffect};
 pub use crate::resolve::SeparationOptions;
-use crate::stamp::find_heads;
+use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{
     Layer, RecordBlock, TimelineReader, list_commit_records, list_effect_records,
     list_entry_records,
@@ -79,6 +79,9 @@ pub const MAX_CONFLICT_COUNT: usize = 10_000;
 
 /// Outside a thread pool, fewer rows or commits than this are processed on the calling thread.
 const PARALLEL_ROW_COUNT: usize = 256;
+
+/// The incoming commits whose records share one allocation.
+const INDEXED_GROUP_LENGTH: usize = 8;
 
 /// A migration, with its run on any state of the version before it.
 #[derive(Clone, Debug)]
@@ -212,17 +215,27 @@ impl History {
         };
         let late_commits = validate::LateCommits::default();
         let stamped: Vec<_> = entry.list_stamped_commits().collect();
-        let index_commit = |(stamp, commit): &(_, &Commit)| {
-            if prepared.is_none() {
-                validate::validate_commit(self, &output, &late_commits, &stamped, stamp, commit)?;
-            }
-            reader.budget.reserve(stamp.ancestors.get_size() * commit.count_writes())?;
+        let index_commits = |group: &&[(Stamp, &Commit)]| {
             let mut records = RecordBlock::with_commit_capacity();
-            list_commit_records(stamp, commit, &mut records);
+            for (stamp, commit) in *group {
+                if prepared.is_none() {
+                    validate::validate_commit(
+                        self,
+                        &output,
+                        &late_commits,
+                        &stamped,
+                        stamp,
+                        commit,
+                    )?;
+                }
+                reader.budget.reserve(stamp.ancestors.get_size() * commit.count_writes())?;
+                list_commit_records(stamp, commit, &mut records);
+            }
             Ok(records)
         };
+        let groups = Vec::from_iter(stamped.chunks(INDEXED_GROUP_LENGTH));
         let records: Result<Vec<_>> =
-            map_batch(&stamped, stamped.len(), PARALLEL_ROW_COUNT, index_commit);
+            map_batch(&groups, stamped.len(), PARALLEL_ROW_COUNT, index_commits);
         let records = RecordBlock::concatenate(records?);
         reader.incoming = Layer::new(records, entry.get_end_position());
         let merged = stamped.iter().filter(|(_, it)| it.is_header() || it.has_legacy_writes());

@@ -21,8 +21,17 @@ pub(super) fn merge_into_mirror(
     let old: &Workspace = merger.update;
     let (history, head, state) = (old.get_history(), old.get_head(), &old.state.branch);
     let target: Branch = history.get_nodes().get_object(&mirror)?;
-    let pending =
-        list_pending_commits(history.get_nodes(), head, state, state.progress.common_index)?;
+    // Finding the commits in the mirror's log would read every entry since the last pull.
+    let is_delivered = state
+        .progress
+        .get_acknowledging_entry()
+        .is_some_and(|entry| target.contains_entry(history.get_nodes(), &entry).unwrap_or(false));
+    let pending = match is_delivered && old.list_unacknowledged_commits()?.is_empty() {
+        true => Vec::new(),
+        false => {
+            list_pending_commits(history.get_nodes(), head, state, state.progress.common_index)?
+        }
+    };
     let commits: Vec<_> = pending.iter().map(|pending| pending.commit.clone()).collect();
     let (upgrades, run_pins) = find_upgrades(
         &old.stores.mirror_store,

@@ -142,6 +142,7 @@ impl StepExecutor<'_> {
         let identity = RowIdentity::new(self.step, producer);
         let query = producer.query.as_ref().and_then(|query| query.source_keys.as_ref());
         let is_compared = |table: &TableId| identity.tables.contains(table);
+        let query = query.filter(|_| !identity.has_source_in_key);
         let Some(query) = query.filter(|it| it.tables.iter().any(is_compared)) else {
             return Ok(Vec::new());
         };

@@ -39,6 +39,20 @@ impl<'a> DataFlow<'a> {
         })
     }
 
+    /// Returns, for each step, the tables that it reads or writes.
+    pub fn list_linked_tables(self) -> impl Iterator<Item = Vec<TableId>> {
+        let steps = self.steps.iter().filter(|step| !step.is_local).map(move |step| {
+            let mapped_table = match step.operation {
+                Operation::MapKeys { rekey_step } => Some(self.steps[rekey_step].table.id),
+                _ => None,
+            };
+            step.list_read_tables().chain(mapped_table).collect()
+        });
+        let all_tables =
+            move || self.previous_schema.tables.keys().chain(self.schema.tables.keys());
+        steps.chain(self.omission.map(move |_| all_tables().copied().collect()))
+    }
+
     fn is_omitted(self, table: TableId) -> bool {
         self.omission.is_some_and(|omission| omission.tables.contains(&table))
     }

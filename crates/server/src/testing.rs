@@ -8,6 +8,7 @@ use anabranch_protocol::{
     BranchPath, ClientOptions, Credentials, NodeRole, RemoteClient, RemoteUrl,
 };
 use anabranch_transport::TransportError;
+use futures_util::FutureExt;
 use tempfile::TempDir;
 use tokio::sync::{Mutex, OwnedMutexGuard, OwnedRwLockReadGuard};
 
@@ -130,11 +131,23 @@ impl TestCluster {
         lock.try_read_owned().expect("a switch holds the lock")
     }
 
-    /// Keeps the node with `index` from preparing late and bulk pushes to `path` until the result is dropped.
-    pub fn block_preparations(&self, index: usize, path: &BranchPath) -> OwnedRwLockReadGuard<()> {
-        let state = self.get_node(index).components.states.get_applied();
-        let log = state.get_log(path).expect("the branch does not exist");
-        Arc::clone(&log.preparation_lock).try_read_owned().expect("a preparation holds the lock")
+    /// Keeps the node with `index` from preparing late and bulk pushes to `table` of `path`, and to
+    /// related tables, until the result is dropped.
+    pub fn block_preparations(
+        &self,
+        index: usize,
+        path: &BranchPath,
+        table: &str,
+    ) -> impl Drop + use<> {
+        let components = &self.get_node(index).components;
+        let log =
+            Arc::clone(components.states.get_applied().get_log(path).expect("no such branch"));
+        let head = components.storage.history.get_head(&log.branch).expect("no head");
+        let tables = [head.schema.find_table(table).expect("no such table").id].into();
+        log.preparation_locks
+            .lock_tables(&tables)
+            .now_or_never()
+            .expect("a preparation holds the lock")
     }
 
     /// Returns whether the node with `index` has a run of a pending upgrade.

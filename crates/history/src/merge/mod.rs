@@ -30,6 +30,7 @@ mod retired_writes;
 mod rewound;
 mod row;
 mod three_way;
+mod unrelated;
 mod untraced_moves;
 mod update;
 mod validate;
@@ -37,8 +38,11 @@ mod window;
 mod write_check;
 mod writes;
 
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan};
-use anabranch_table::{RowId, SchemaVersion, Snapshot};
+use anabranch_table::{RowId, SchemaVersion, Snapshot, TableId};
 use anabranch_tree::{Tree, map_batch, persist_trees};
 use parking_lot::Mutex;
 
@@ -209,8 +213,18 @@ impl History {
         for file in &entry.upgrades {
             self.extend_chain(&mut output, file)?;
         }
+        let (mut related, adopted) = (None, OnceCell::new());
         let prepared = match request.prepared {
-            Some(prepared) if prepared.is_usable(nodes, branch, &entry)? => Some(&prepared.merged),
+            Some(prepared) if prepared.is_usable(nodes, branch, &entry)? => {
+                let Merged { entry: Entry { first_position, .. }, .. } = prepared.merged;
+                if branch.late_end_position.max(branch.bulk_end_position) <= first_position {
+                    Some(&prepared.merged)
+                } else {
+                    let tables = related.insert(self.list_related_tables(branch, request.commits)?);
+                    let merged = self.adopt_unrelated_tables(&prepared.merged, &output, tables)?;
+                    adopted.get_or_init(|| merged).as_ref()
+                }
+            }
             _ => None,
         };
         let late_commits = validate::LateCommits::default();
@@ -251,6 +265,7 @@ impl History {
             request,
             entry: &entry,
             output,
+            related,
             rewinds_amended_rows: !timeline.is_complete() && self.remote_timeline.is_none(),
         };
         let merged = match merger.merge_entry(prepared)? {
@@ -345,6 +360,8 @@ struct Merger<'a> {
     entry: &'a Entry,
     /// The result so far.
     output: Branch,
+    /// Present if the prepared merge already has the current rows of all other tables.
+    related: Option<BTreeSet<TableId>>,
     /// Whether amended rows start from [`RewoundRows`] instead of from their first write.
     rewinds_amended_rows: bool,
 }
@@ -449,7 +466,8 @@ impl Merger<'_> {
         self.output.get_state_mut(version)?.head = current_head;
 
         let mut rebased = RebasedRows::default();
-        let written = window::scan_window(self.reader, version, prepared.entry.first_position)?;
+        let mut written = window::scan_window(self.reader, version, prepared.entry.first_position)?;
+        written.rows.retain(|row| self.related.as_ref().is_none_or(|it| it.contains(&row.table)));
         rebased.set_rows(version, written.rows.iter().cloned().collect());
         let effect =
             self.merge_head(version, base, &mut rebased, Some((prepared_head, &written.rows)))?;

@@ -109,8 +109,8 @@ pub(super) fn list_entries<'a>(
 }
 
 impl PreparedMerge {
-    /// Returns whether this merged the commits of `entry` into an earlier state of `branch`, and
-    /// only listed writes to the newest version have followed that state.
+    /// Returns whether this merged the commits of `entry` into an earlier state of `branch` that has
+    /// the same versions.
     pub(super) fn is_usable(
         &self,
         nodes: &NodeStore,
@@ -132,7 +132,6 @@ impl PreparedMerge {
             && entry.upgrades.is_empty()
             && prepared_branch.chain == branch.chain
             && prepared_branch.first_live_version == branch.first_live_version
-            && branch.late_end_position.max(branch.bulk_end_position) <= prepared.first_position
             && branch.contains_entry(nodes, &prepared.previous)?)
     }
 }

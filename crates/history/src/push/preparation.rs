@@ -24,7 +24,7 @@ pub enum Preparation {
 impl History {
     /// Merges `pushes` as one entry, whatever that costs. An earlier preparation of the same pushes,
     /// in the first of them, is brought up to `branch`. It is lost if a late commit or a bulk commit
-    /// was accepted in between.
+    /// to a [related table](Self::list_related_tables) was accepted in between.
     pub fn prepare_pushes(
         &self,
         (branch, index): (&Branch, &WriteIndex),

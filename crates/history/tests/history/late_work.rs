@@ -197,3 +197,44 @@ fn series_of_bulk_commits_has_linear_work() {
     });
     assert!(long < 5 * short, "{short} and {long}");
 }
+
+#[test]
+fn preparation_survives_late_and_bulk_commits_only_to_unrelated_tables() {
+    let old = create_database()
+        .migrate(
+            "CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT);
+             CREATE TABLE labels (id INTEGER PRIMARY KEY, project INTEGER REFERENCES projects (id))",
+        )
+        .execute("INSERT INTO notes VALUES (1, 'first')");
+    let migrate = |database: &Database| {
+        let lookup = "ALTER TABLE issues ADD COLUMN name TEXT;
+            UPDATE issues SET name = (SELECT name FROM projects WHERE id = project)";
+        database.migrate(lookup).migrate("ALTER TABLE notes REKEY id FROM (body)")
+    };
+    let (late, new) = ("UPDATE projects SET name = 'new' WHERE id = 0", migrate(&old));
+    let mut pushes = [Push { commits: vec![old.commit(late)], ..Push::default() }];
+    let start = (&new.branch, &new.build_write_index());
+    pushes[0].prepared = new.history.prepare_pushes(start, &pushes, None, 0).into_ready();
+    let newest =
+        "UPDATE issues SET title = 'new' WHERE id = 2; INSERT INTO notes (body) VALUES ('third')";
+    for (other, is_related) in [
+        ("INSERT INTO notes VALUES (2, 'second')", false),
+        ("INSERT INTO issues VALUES (0, 0, '')", true),
+        ("INSERT INTO labels VALUES (1, 1)", true),
+    ] {
+        for author in [old.clone(), old.with_bulk_writes()] {
+            let current = new.merge(author.commit(other)).execute(newest);
+            let budget = Arc::new(WorkBudget::new(u64::MAX));
+            let history = new.history.with_nodes(&new.history.get_nodes().with_budget(&budget));
+            let state = (&current.branch, &current.build_write_index());
+            let outcome = history.merge_prepared_pushes(state, &pushes, None, 0);
+            let replayed = new.history.apply_entries(&current.branch, &outcome.entries).unwrap();
+            let expected = migrate(&old.execute(late).execute(other)).execute(newest);
+            let compute_root = |branch| new.history.compute_root_hash(branch).unwrap();
+            assert_eq!(compute_root(&outcome.branch), compute_root(&expected.branch), "{other}");
+            assert_eq!(compute_root(&replayed), compute_root(&expected.branch), "{other}");
+            let work = budget.get_work();
+            assert_eq!(work > 10 * u64::from(ROW_COUNT), is_related, "{other}: {work}");
+        }
+    }
+}

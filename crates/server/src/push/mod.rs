@@ -5,7 +5,7 @@
 //! measures its work. A cheap push then returns to the pipeline. An expensive one waits in a queue of
 //! its branch (`queues`) for a `preparation`, as does every late one.
 //!
-//! The lock order is a log's `preparation_lock`, then its `switch_lock`.
+//! The lock order is a log's `preparation_locks`, then its `switch_lock`.
 
 mod preparation;
 mod queues;
@@ -70,7 +70,7 @@ impl PushScheduler {
         match outcome {
             PushOutcome::Decided(status) => Ok(status),
             PushOutcome::Deferred(request, permit) => {
-                self.queues.process_push(*request, is_late, permit).await
+                self.queues.process_push(*request, &log.branch, permit).await
             }
         }
     }

@@ -5,6 +5,7 @@
 //! so the pipeline only accounts for the last few. If even that exceeds the pipeline's budget, the group
 //! excludes more of its branch's pushes, until the pipeline finds the head unchanged.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -12,9 +13,11 @@ use anabranch_consensus::Leadership;
 use anabranch_history::{Commit, Preparation, Push};
 use anabranch_protocol::{BranchPath, Failure, PushStatus};
 use anabranch_store::ChunkHash;
+use anabranch_table::TableId;
 use anabranch_tree::{Tree, WorkBudget};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::queues::MAX_GROUP_COMMIT_COUNT;
 use crate::backlog::CheckpointBacklog;
 use crate::clock::get_wall_time;
 use crate::cluster_handle::ClusterHandle;
@@ -32,8 +35,9 @@ use crate::task::run_blocking;
 const MAX_SHORT_COUNT: usize = 32;
 /// The most merges without a budget that run at once.
 const MAX_LONG_COUNT: usize = 4;
-/// A preparation with at most this much work does not wait for the long ones of other branches.
-const MAX_SHORT_WORK: u64 = 256 << 10;
+/// A preparation does not wait for the long ones if it needs at most this work, and the second amount
+/// for each of its commits.
+const SHORT_WORK: (u64, u64) = (96 << 10, 2 << 10);
 /// A preparation that is at most this many commits behind is submitted.
 const MAX_LAG_COMMIT_COUNT: u64 = 16;
 /// The most passes before a submission. They also end when the lag stops shrinking.
@@ -44,7 +48,7 @@ const MAX_SUBMISSION_COUNT: usize = 5;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Exclusion {
     None,
-    /// Late and bulk pushes, each of which would invalidate the preparation.
+    /// Late and bulk pushes to related tables, each of which would invalidate the preparation.
     LatePushes,
     /// Those, and all others during the last pass.
     AllPushes,
@@ -68,7 +72,7 @@ struct Group {
     requests: Vec<PushRequest>,
     /// Taken from `requests`. The first has the preparation.
     pushes: Vec<Push>,
-    /// Whether a pass has exceeded [`MAX_SHORT_WORK`].
+    /// Whether a pass has exceeded [`SHORT_WORK`].
     is_long: bool,
 }
 
@@ -105,11 +109,12 @@ pub(crate) struct Preparer {
 }
 
 impl Preparer {
-    /// Replies to each of `pushes`, which all go to one branch.
+    /// Replies to each of `pushes`, which all go to one branch and have the related `tables`.
     pub(super) async fn process_pushes(
         self: Arc<Self>,
         pushes: Vec<WaitingPush>,
         exclusion: Exclusion,
+        tables: BTreeSet<TableId>,
     ) {
         // A stack: the last part is processed first.
         let mut parts = vec![pushes];
@@ -122,7 +127,10 @@ impl Preparer {
             }
             let result = async {
                 let leadership = self.cluster.get_leadership()?;
-                Ok::<_, ServerError>((self.process_group(&mut group, exclusion).await?, leadership))
+                Ok::<_, ServerError>((
+                    self.process_group(&mut group, exclusion, &tables).await?,
+                    leadership,
+                ))
             };
             let reply_to_all = |callers: Callers, decide: &dyn Fn() -> Result<_, Failure>| {
                 callers.into_iter().for_each(|(reply, _)| drop(reply.send(decide())));
@@ -149,6 +157,7 @@ impl Preparer {
         self: &Arc<Self>,
         group: &mut Group,
         mut exclusion: Exclusion,
+        tables: &BTreeSet<TableId>,
     ) -> Result<GroupOutcome> {
         let path = group.requests[0].path.clone();
         let mut uploaded =
@@ -157,11 +166,11 @@ impl Preparer {
         let (mut preparation_lock, mut write_guard) = (None, None);
         for _ in 0..MAX_SUBMISSION_COUNT {
             let log = Arc::clone(self.states.get_applied().get_log(&path)?);
-            let (branch_lock, switch_lock) =
-                (log.preparation_lock.clone(), log.switch_lock.clone());
+            let (table_locks, switch_lock) =
+                (log.preparation_locks.clone(), log.switch_lock.clone());
             drop(log);
             if exclusion >= Exclusion::LatePushes && preparation_lock.is_none() {
-                preparation_lock = Some(branch_lock.write_owned().await);
+                preparation_lock = Some(table_locks.lock_tables(tables).await);
             }
             if write_guard.is_none() {
                 write_guard = Some(self.storage.get_disk().begin_write()?);
@@ -304,7 +313,9 @@ impl Preparer {
             // Running inside the global thread pool makes the merge divide small batches too.
             return Ok(Some(rayon::scope(|_| prepare(&self.storage.history))));
         }
-        let budget = Arc::new(WorkBudget::new(MAX_SHORT_WORK));
+        let commit_count: usize = group.pushes.iter().map(|push| push.commits.len()).sum();
+        let commit_count = commit_count.min(MAX_GROUP_COMMIT_COUNT) as u64;
+        let budget = Arc::new(WorkBudget::new(SHORT_WORK.0 + SHORT_WORK.1 * commit_count));
         let nodes = self.storage.get_nodes().with_budget(&budget);
         let preparation = prepare(&self.storage.history.with_nodes(&nodes));
         Ok((!budget.is_exceeded()).then_some(preparation))

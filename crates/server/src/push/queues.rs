@@ -1,13 +1,15 @@
 //! The pushes that wait for a preparation.
 //!
-//! Each branch has two queues, and one task serves each. The pushes that arrive during one preparation
+//! Pushes with the same branch and related tables share a queue, which one task serves. The pushes that arrive during one preparation
 //! form the next, so they share one recomputation of a migration and one round.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
+use anabranch_history::Branch;
 use anabranch_protocol::{BranchPath, Failure, PushStatus};
+use anabranch_table::TableId;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -17,12 +19,12 @@ use crate::pipeline::PushRequest;
 
 const MAX_WAITING_BULK_COUNT: usize = 256;
 /// A group takes no further push once it has this many commits, or this decoded size.
-const MAX_GROUP_COMMIT_COUNT: usize = 256;
+pub(super) const MAX_GROUP_COMMIT_COUNT: usize = 256;
 const MAX_GROUP_SIZE: usize = 2 << 20;
 
-/// Late and bulk pushes invalidate other preparations of their branch. The other pushes have a queue of
+/// Late and bulk pushes invalidate other preparations of their tables. The other pushes have queues of
 /// their own, in which they do not wait for those.
-type QueueKey = (BranchPath, Exclusion);
+type QueueKey = (BranchPath, Exclusion, BTreeSet<TableId>);
 
 pub(super) struct PreparationQueues {
     preparer: Arc<Preparer>,
@@ -38,18 +40,26 @@ impl PreparationQueues {
     }
 
     /// Returns the status of `request`, once the state that it rests on is known to be current.
+    /// `branch` is any committed state of its branch.
     pub async fn process_push(
         self: &Arc<Self>,
         request: PushRequest,
-        is_late: bool,
+        branch: &Branch,
         permit: OwnedSemaphorePermit,
     ) -> Result<PushStatus> {
         let is_bulk = request.is_bulk();
         let _bulk_permit = self.bulk_permits.try_acquire_many(is_bulk.into()).map_err(|_| {
             Failure::Overloaded(format!("{MAX_WAITING_BULK_COUNT} large pushes are pending"))
         })?;
-        let exclusion = if is_late || is_bulk { Exclusion::LatePushes } else { Exclusion::None };
-        let (key, (reply, decision)) = ((request.path.clone(), exclusion), oneshot::channel());
+        let tables =
+            self.preparer.storage.history.list_related_tables(branch, &request.push.commits)?;
+        let exclusion = if request.push.is_late(branch) || is_bulk {
+            Exclusion::LatePushes
+        } else {
+            Exclusion::None
+        };
+        let (key, (reply, decision)) =
+            ((request.path.clone(), exclusion, tables), oneshot::channel());
         let push = WaitingPush { request, reply, permit };
         match self.queues.lock().entry(key.clone()) {
             Entry::Occupied(queue) => queue.into_mut().push_back(push),
@@ -76,7 +86,7 @@ impl PreparationQueues {
         while let Some(group) = self.take_group(&key) {
             let preparer = Arc::clone(&self.preparer);
             // A panic fails this group alone.
-            drop(tokio::spawn(preparer.process_pushes(group, key.1)).await);
+            drop(tokio::spawn(preparer.process_pushes(group, key.1, key.2.clone())).await);
         }
     }
 

@@ -10,6 +10,7 @@ mod command;
 mod requests;
 mod stored_database;
 mod suspension;
+mod table_locks;
 mod tokens;
 
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ pub(crate) use self::clones::{CloneRegistry, LastSeenUpdate};
 pub(crate) use self::command::{Command, EncodedEntries, Proposal};
 pub(crate) use self::requests::{RequestProgress, RequestRecord, RequestTable};
 pub(crate) use self::suspension::{DatabaseReference, replay_command};
+pub(crate) use self::table_locks::TableLocks;
 pub(crate) use self::tokens::Tokens;
 use crate::error::{Result, ServerError};
 
@@ -76,8 +78,8 @@ pub(crate) struct BranchLog {
     /// See [`anabranch_protocol::BranchStatus::resumption_indexes`].
     pub resumption_indexes: Vec<u64>,
     pub requests: RequestTable,
-    /// Held exclusively by a preparation that a late or bulk push would invalidate, or that is one.
-    pub preparation_lock: Arc<tokio::sync::RwLock<()>>,
+    /// A preparation of late or bulk pushes holds those of its related tables. Another one would invalidate it.
+    pub preparation_locks: Arc<TableLocks>,
     /// Shared by all pushes. A switch that needs recomputation, or a preparation that cannot catch up,
     /// holds it exclusively, so that the head stays unchanged while the pipeline serves other branches.
     pub switch_lock: Arc<tokio::sync::RwLock<()>>,
@@ -111,7 +113,7 @@ impl BranchLog {
             has_rebuilt_index: false,
             resumption_indexes: Vec::new(),
             requests: RequestTable::default(),
-            preparation_lock: Arc::default(),
+            preparation_locks: Arc::default(),
             switch_lock: Arc::default(),
         }
     }

@@ -110,7 +110,7 @@ fn waiting_late_pushes_share_one_recomputation_and_a_conflict_refuses_only_its_p
     clones.iter_mut().for_each(TestClone::migrate);
     let initial_index = admin.branch.get_tip().index;
     let statuses: Vec<_> = std::thread::scope(|scope| {
-        let guard = cluster.block_preparations(0, &create_main_path());
+        let guard = cluster.block_preparations(0, &create_main_path(), "issues");
         let pushes = clones.iter_mut().zip(&commits);
         let threads = Vec::from_iter(pushes.map(|(clone, it)| scope.spawn(|| clone.push(it))));
         wait_until("all pushes wait", || read_metric(&cluster, 0, "pending_pushes") >= PUSH_COUNT);
@@ -161,4 +161,27 @@ fn bulk_push_beside_other_commits_needs_no_sync_in_a_round_and_survives_a_crash(
         assert_eq!(row_count as u64, bulk_row_count + written_count);
         assert_eq!(read_metric(&cluster, index, "repaired_chunks_total"), 0);
     }
+}
+
+#[test]
+fn late_push_does_not_wait_for_the_preparation_of_unrelated_tables() {
+    let cluster = TestCluster::start(1);
+    let mut admin = create_tracker(&cluster);
+    admin.upgrade("CREATE TABLE notes (id INTEGER PRIMARY KEY)");
+    admin.write(&format_bulk_insert(1, 2000));
+    let mut clone = clone_tracker(&cluster);
+    let issue = clone.commit("INSERT INTO issues (id) VALUES (0)");
+    let note = admin.commit("INSERT INTO notes VALUES (1)");
+    admin.upgrade(RUNNING_TOTAL);
+    clone.migrate();
+    std::thread::scope(|scope| {
+        let _guard = cluster.block_preparations(0, &create_main_path(), "issues");
+        scope.spawn(|| assert!(matches!(clone.push(&issue), PushStatus::Accepted(_))));
+        wait_until("the push waits", || read_metric(&cluster, 0, "pending_pushes") >= 1);
+        assert!(matches!(admin.push(&note), PushStatus::Accepted(_)));
+    });
+    assert_eq!(
+        clone.query_integer("SELECT max(total) + (SELECT count(*) FROM notes) FROM issues"),
+        2002
+    );
 }

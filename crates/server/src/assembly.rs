@@ -26,6 +26,7 @@ use crate::metrics::Metrics;
 use crate::monitoring::MonitoringServer;
 use crate::peer_service::PeerService;
 use crate::pipeline::{JobQueue, MAX_PENDING_ROUND_COUNT, Pipeline, PushMerger, RoundRunner};
+use crate::preload::CacheWarmer;
 use crate::push::{Preparer, PushScheduler};
 use crate::relay::{RelayTarget, follow_relayed_pushes};
 use crate::roots::{RootBuilder, RootRetainer};
@@ -341,7 +342,14 @@ impl Components {
             states: self.states.clone(),
             reporter: self.reporter.clone(),
         };
+        let warmer = CacheWarmer {
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+            builds: self.builds.clone(),
+            max_size: (config.limits.cache_mib << 20) / 2,
+        };
         let collector = Arc::new(self.create_collector());
+        tokio::spawn(Arc::new(warmer).preload_periodically());
         tokio::spawn(self.backlog.clone().request_checkpoints(self.cluster.clone()));
         tokio::spawn(follow_relayed_pushes(self.cluster.clone(), self.relay_target.clone()));
         tokio::spawn(self.last_seen.clone().replicate_periodically());

@@ -41,6 +41,7 @@ mod node;
 mod peer;
 mod peer_service;
 mod pipeline;
+mod preload;
 mod process;
 mod push;
 mod relay;

@@ -41,6 +41,8 @@ use crate::workload::edit::{Edit, EditBuilder};
 
 /// The interval between the timestamps that consecutive edits write, in microseconds.
 const EDIT_INTERVAL: u64 = 100;
+/// How long restarted nodes run before their stores are removed from the page cache.
+const WARM_UP_DURATION: u64 = 10 * SECOND;
 /// The longest that a node may take to start or to catch up.
 const NODE_TIMEOUT: u64 = 120 * SECOND;
 
@@ -373,6 +375,7 @@ impl Benchmark<'_> {
         cluster.start_nodes()?;
         cluster.wait_for_voters(NODE_TIMEOUT)?;
         self.wait_for_followers(cluster)?;
+        sleep_for(WARM_UP_DURATION)?;
         let mut stores = cluster.nodes.iter().map(|it| it.description.data_directory.join("store"));
         stores.try_for_each(|directory| evict_cached_pages(&directory))
     }

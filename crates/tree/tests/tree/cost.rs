@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_tree::{Edit, NodeStore, Tree};
+use anabranch_tree::{Edit, NodeStore, Preloader, Tree};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -65,4 +65,29 @@ fn a_long_scan_does_not_evict_the_working_set() {
     store.take_read_count();
     read_keys();
     assert_eq!(store.take_read_count(), 0);
+}
+
+#[test]
+fn lookup_in_a_preloaded_tree_reads_only_its_leaf() {
+    let (store, tree) = create_large_tree();
+    let nodes = NodeStore::new(store.clone());
+    let mut total_read_count = 0;
+    loop {
+        let mut preloader = Preloader::new(&nodes, usize::MAX, 10);
+        preloader.preload_tree(&tree).unwrap();
+        let read_count = store.take_read_count();
+        assert!(read_count <= 11, "{read_count}");
+        total_read_count += read_count;
+        if !preloader.has_reached_read_limit() {
+            break;
+        }
+    }
+    assert!((20..200).contains(&total_read_count), "{total_read_count}");
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..100 {
+        tree.get(&nodes, &Shape::Rows.generate_key(&mut random)).unwrap();
+        assert!(store.take_read_count() <= 1);
+    }
+    Preloader::new(&NodeStore::new(store.clone()), 20_000, usize::MAX).preload_tree(&tree).unwrap();
+    assert!(store.take_read_count() <= 12);
 }

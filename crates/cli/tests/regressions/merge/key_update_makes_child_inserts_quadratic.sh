@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A key update of one row does not make a push read another parent's unseen writes once for each new child.
 . "$(dirname "$0")/../common.sh"
-require_idle_machine
 create_database "CREATE TABLE projects (id TEXT PRIMARY KEY, event_count INTEGER MERGE SUM);
   CREATE TABLE events (id INTEGER PRIMARY KEY, project TEXT REFERENCES projects)" "INSERT INTO projects VALUES ('web', 0), ('other', 0)" a b
 commit_sql b "$(render_series 900) INSERT INTO events SELECT i, 'web' FROM series"
@@ -11,4 +10,4 @@ done >increments.sql
 run_command a sql -f increments.sql
 [ -n "${CONTROL:-}" ] || commit_sql a "UPDATE projects SET id = 'renamed' WHERE id = 'other'"
 sync_clones a
-assert_ratio "longest sync of another database / 100 ms" "$(measure_stall_ms run_command b push)" 100 10
+assert_prepared_push short run_command b push

@@ -2,7 +2,6 @@
 # A push of 900 children that refer to a UNIQUE column does not stall other databases, however many
 # increments of their parent it has not pulled. CONTROL=1 refers to the primary key.
 . "$(dirname "$0")/../common.sh"
-require_idle_machine
 column=login
 [ -z "${CONTROL:-}" ] || column=id
 create_database "CREATE TABLE users (id TEXT PRIMARY KEY, login TEXT UNIQUE, views INTEGER MERGE SUM);
@@ -10,5 +9,4 @@ create_database "CREATE TABLE users (id TEXT PRIMARY KEY, login TEXT UNIQUE, vie
 start_serve a
 write_commits 1 8000 2000 "UPDATE users SET views = views + 1"
 commit_sql b "$(render_series 900) INSERT INTO posts SELECT i, 'ada' FROM series"
-baseline_ms=$(measure_stall_ms sleep 0.3)
-assert_ratio "longest sync of another database / idle" "$(measure_stall_ms run_command b sync)" "$baseline_ms" 10 100
+assert_prepared_push short run_command b sync

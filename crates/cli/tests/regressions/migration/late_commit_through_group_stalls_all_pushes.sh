@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A late commit evaluates each group of a migration's GROUP BY a few times, and not once for each of its rows.
 . "$(dirname "$0")/../common.sh"
-require_idle_machine
 create_database "CREATE TABLE events (id INTEGER PRIMARY KEY, kind TEXT)" \
   "$(render_series "${ROW_COUNT:-50000}") INSERT INTO events SELECT i, 'kind' || (i % 3) FROM series" a b
 # One of the late events starts a group of its own.
@@ -9,5 +8,5 @@ first_kind=${CONTROL:+kind0}
 commit_sql b "$(render_series "${LATE_ROW_COUNT:-600}")
   INSERT INTO events SELECT -i, iif(i = 1, '${first_kind:-new}', 'kind' || (i % 3)) FROM series"
 publish_migration a "CREATE TABLE totals (kind TEXT PRIMARY KEY, event_count INTEGER); INSERT INTO totals SELECT kind, count(*) FROM events GROUP BY kind"
-migrate_ms=$(measure_wall_ms run_command b migrate)
-assert_ratio "longest sync of another database / migrate" "$(measure_stall_ms try_command b sync)" "$migrate_ms" 5 1000
+run_command b migrate
+assert_prepared_push short try_command b sync

@@ -111,6 +111,18 @@ impl Branch {
         self.end_position
     }
 
+    /// Returns a number that grows with each upgrade and each entry that names trees. The replay of those
+    /// can cost as much as the size of their tables.
+    pub fn get_bulk_generation(&self) -> u64 {
+        self.bulk_end_position + self.chain.len() as u64
+    }
+
+    /// Returns the number of rows of the newest version.
+    pub fn count_rows(&self) -> u64 {
+        let newest = self.versions.get(&self.get_version());
+        newest.iter().flat_map(|state| state.head.values()).map(|trees| trees.rows.len()).sum()
+    }
+
     /// Returns the newest schema version.
     pub fn get_version(&self) -> SchemaVersion {
         SchemaVersion(self.chain.len() as u32)

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anabranch_consensus::draw_checkpoint_fraction;
+use anabranch_history::Branch;
 
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
@@ -15,6 +16,11 @@ use crate::state_store::StateStore;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A changed state is checkpointed at least this often, which bounds the replay after a restart.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
+/// With this many rows in a branch, a checkpoint follows its bulk entries and switches, though no sooner
+/// than this interval after the previous one. They leave little unwritten data, but a restart would
+/// rebuild their indexes or read their whole result again.
+const MIN_BULK_ROW_COUNT: u64 = 500_000;
+const MIN_BULK_INTERVAL: Duration = Duration::from_secs(5);
 /// The leader refuses pushes while this many times `checkpoint_mib` are unwritten.
 const MAX_PUSH_BACKLOG: u64 = 8;
 /// A follower applies no more while this many times `checkpoint_mib` are unwritten.
@@ -56,16 +62,22 @@ impl CheckpointBacklog {
     /// Runs until the consensus node stops.
     pub async fn request_checkpoints(self: Arc<Self>, cluster: Arc<ClusterHandle>) {
         let (mut request_time, mut fraction) = (Instant::now(), draw_checkpoint_fraction());
+        let mut saved_generation = 0;
         while let Ok(node) = cluster.get_node() {
-            let byte_count = self.states.get_applied().get_unpersisted_bytes();
-            let status = node.get_status();
+            let (state, status) = (self.states.get_applied(), node.get_status());
+            let (byte_count, generation) =
+                (state.get_unpersisted_bytes(), sum_bulk_generations(&state));
+            let has_bulk_entry = generation != saved_generation;
+            let interval = if has_bulk_entry { MIN_BULK_INTERVAL } else { MAX_CHECKPOINT_INTERVAL };
             // Until a checkpoint, each start would rebuild such an index again.
-            let is_due = (request_time.elapsed() > MAX_CHECKPOINT_INTERVAL.mul_f64(fraction)
-                || self.states.get_applied().list_logs().any(|log| log.has_rebuilt_index))
+            let is_due = (request_time.elapsed() > interval.mul_f64(fraction)
+                || state.list_logs().any(|log| log.has_rebuilt_index))
                 && status.applied_index > status.checkpoint_index;
+            drop(state);
             if byte_count as f64 > self.checkpoint_bytes as f64 * fraction || is_due {
                 node.request_checkpoint();
                 (request_time, fraction) = (Instant::now(), draw_checkpoint_fraction());
+                saved_generation = generation;
             }
             let is_exhausted = byte_count > self.checkpoint_bytes.max(64 << 20) * MAX_PUSH_BACKLOG;
             self.is_memory_exhausted.store(is_exhausted, Ordering::Relaxed);
@@ -73,4 +85,13 @@ impl CheckpointBacklog {
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
     }
+}
+
+/// Returns a number that changes with each entry that a checkpoint should soon follow.
+pub(crate) fn sum_bulk_generations(state: &State) -> u64 {
+    let branches = state.list_logs().map(|log| &log.branch);
+    branches
+        .filter(|it| it.count_rows() >= MIN_BULK_ROW_COUNT)
+        .map(Branch::get_bulk_generation)
+        .sum()
 }

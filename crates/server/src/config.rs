@@ -113,7 +113,7 @@ impl Default for Limits {
             request_memory_mib: 1024,
             cache_mib: 1024,
             checkpoint_mib: 256,
-            checkpoint_entry_count: 20_000,
+            checkpoint_entry_count: 8000,
             tree_difference_commit_count: 50_000,
             scrub_chunks_per_second: const { NonZeroU32::new(200).unwrap() },
             upgrade_memory_mib: 1024,

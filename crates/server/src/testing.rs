@@ -150,6 +150,11 @@ impl TestCluster {
             .expect("a preparation holds the lock")
     }
 
+    /// Returns a number whose changes make the node with `index` write a checkpoint soon.
+    pub fn get_bulk_generation(&self, index: usize) -> u64 {
+        crate::backlog::sum_bulk_generations(&self.get_node(index).components.states.get_applied())
+    }
+
     /// Returns whether the node with `index` has a run of a pending upgrade.
     pub fn has_built_upgrades(&self, index: usize) -> bool {
         !self.get_node(index).components.builds.list_runs().is_empty()

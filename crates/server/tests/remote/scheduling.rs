@@ -185,3 +185,18 @@ fn late_push_does_not_wait_for_the_preparation_of_unrelated_tables() {
         2002
     );
 }
+
+#[test]
+fn only_bulk_entries_and_switches_of_a_large_branch_make_a_checkpoint_due() {
+    let cluster = TestCluster::start(1);
+    let mut admin = create_tracker(&cluster);
+    admin.write(&format_bulk_insert(1, 20_000));
+    assert_eq!(cluster.get_bulk_generation(0), 0);
+    admin.write(&format_bulk_insert(20_001, 500_000));
+    let generation = cluster.get_bulk_generation(0);
+    admin.write("UPDATE issues SET title = 'a' WHERE id = 1");
+    assert!(generation > 0 && cluster.get_bulk_generation(0) == generation);
+    admin.upgrade("CREATE TABLE notes (id INTEGER PRIMARY KEY)");
+    assert!(cluster.get_bulk_generation(0) > generation);
+    wait_until("a checkpoint follows", || read_metric(&cluster, 0, "checkpoint_seconds_count") > 0);
+}

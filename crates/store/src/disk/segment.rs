@@ -17,7 +17,7 @@ use super::record::Record;
 use super::sync_flags::SyncFlags;
 use crate::envelope::{self, Magic};
 use crate::error::ignore_not_found;
-use crate::file_system::open_existing;
+use crate::file_system::{is_nonblocking, open_existing};
 use crate::{ChunkHash, File, FileSystem, IoResultExt, Lock, LockMode, Mapping, OpenMode, Result};
 
 const MAGIC: Magic = *b"ABsg";
@@ -294,7 +294,7 @@ impl Segment {
 
     pub fn read_bucket(&self, bucket_index: usize) -> Result<Bucket> {
         let mut bucket = [0; BUCKET_LENGTH];
-        if let Some(mapping) = self.get_mapping() {
+        if let Some(mapping) = self.get_mapping().filter(|_| !is_nonblocking()) {
             let word_indexes = get_first_word(bucket_index)..;
             for (bytes, index) in bucket.as_chunks_mut().0.iter_mut().zip(word_indexes) {
                 *bytes = mapping.load_word(index).to_ne_bytes();
@@ -339,7 +339,7 @@ impl Segment {
         let bucket_index = key.get_bucket_index(self.get_bucket_count());
         let visit =
             |slot_index, slot| candidates.push(Candidate { bucket_index, slot_index, slot });
-        if let Some(Some(mapping)) = self.mapping.get() {
+        if let Some(Some(mapping)) = self.mapping.get().filter(|_| !is_nonblocking()) {
             let first_word = get_first_word(bucket_index);
             key.probe(|index| Slot(u64::from_le(mapping.load_word(first_word + index))), visit);
         } else {

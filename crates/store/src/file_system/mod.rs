@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 pub use mapping::Mapping;
+pub(crate) use nonblocking::is_nonblocking;
 pub use nonblocking::read_without_blocking;
 pub use os::OsFileSystem;
 pub use pacing::BulkPriority;

@@ -22,10 +22,15 @@ pub fn read_without_blocking<T>(read: impl FnOnce() -> T) -> T {
     read()
 }
 
+/// Returns whether this thread is inside [`read_without_blocking`], and so must not risk a page fault.
+pub(crate) fn is_nonblocking() -> bool {
+    IS_NONBLOCKING.get()
+}
+
 /// Like [`FileExt::read_at`], but observes [`read_without_blocking`].
 pub(super) fn read_at(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
     #[cfg(target_os = "linux")]
-    if IS_NONBLOCKING.get() {
+    if is_nonblocking() {
         use rustix::io::{Errno, ReadWriteFlags, preadv2};
         match preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
             Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL | Errno::PERM) => {}

@@ -41,7 +41,7 @@ impl CacheWarmer {
         }
     }
 
-    /// Returns whether nodes remain to be read.
+    /// Returns whether nodes may remain to be read.
     fn run_pass(&self) -> Result<bool> {
         // A collection may have removed a chunk of these trees meanwhile, which is no damage.
         let history = &self.storage.unrepaired_history;
@@ -62,6 +62,7 @@ impl CacheWarmer {
             let runs = versions.filter_map(|version| branch.get_run(SchemaVersion(version)));
             runs.for_each(|run| run.visit_trees(&mut preload));
         }
-        Ok(preloader.has_reached_read_limit())
+        // A node that has just started has not loaded its checkpoint yet.
+        Ok(preloader.has_reached_read_limit() || state.databases.is_empty())
     }
 }

@@ -105,3 +105,22 @@ the hypervisor took 38% of one node's time, and two echoes took 13.5 ms at the m
 **Why the last ones were last.** The rekey has left the sync, and a conflict costs no more than a plain sync. Of the 29 slowest syncs, 16 waited longest for an `fdatasync`, at a median
 of 0.3 to 0.6 s and mostly in the minutes of the hosts' rekeys and collections. The switch waited for the slowest node, which needed 197 s against 56 s on the fastest.
 The largest part that the product controls at the median is now the process, and the tail is the disk that bulk work shares with syncs.
+
+## Ten times the fleet, on cloud disks (cbfda91d)
+
+**Question.** What breaks at 555 commits a second with 60 million rows, cold caches, real fan-out to 1,000 stores, and disks that are capped at 3,000 requests and 125 MiB a second?
+One machine has neither the caps nor the memory pressure. Six real hosts had 204 clones, and four machines simulated 33,796 clones on 994 stores:
+`--rows 60000000 --clones 204 --rate 30000 --simulated-clones 33796 --background-rate 1970000 --simulators 4 --duration 620 --steady 300 --build-time 320`.
+
+**It failed.** The administrator's host ran out of its 24 GB of disk before the rollout began, and I stopped the run after 530 s. Its history was not checked.
+
+| Seconds | Sync p50 on a real host | Slowest in 30 s | Cause |
+|---|---|---|---|
+| 0 to 90 | 44 to 1,744 ms | up to 17 s | The remote. Its caches were cold, a node was collecting, and the hypervisor took up to 4.5 of a node's 8 cores. There were three changes of leader and 32,000 `unavailable` replies, and the nodes' traffic doubled |
+| Between the stalls | 24 to 40 ms | 50 to 330 ms, mostly | |
+| From 200 to 380, depending on the host, and again later | up to 26 s | 31 s | The host. Syncs waited for the mirror's lock and for `fdatasync`, several workers wrote hundreds of MB at once, and the store grew from 13 to 24 GB during a collection |
+
+- The nodes sent 580 bytes for each commit and store, 250 to 600 MB a second together. They wrote 8 to 22 MB a second each, outside collections.
+- 87% of the pushes needed a disk read on the leader. None of the runs at 6 million rows had shown that, because their data fits in the page cache.
+- A host used 0.4 to 0.5 cores, 1,200 to 2,400 requests and 9 to 15 MB of writes a second, including the checker's reads. Most requests were reads.
+- The adaptive rate limit held a rekey at 103 to 109 MB a second, and the syncs beside it spent 2 ms in `fdatasync`. Without a limit, every `fdatasync` took 70 ms on such a disk.

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use postgres::config::SslMode;
@@ -14,12 +15,15 @@ use rustls::{ClientConfig, RootCertStore};
 use serde::{Deserialize, Serialize};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::driver::DirectoryOptions;
+use crate::cluster::Cluster;
+use crate::driver::{DirectoryOptions, RunDirectories};
+use crate::faults::shim::{ShimControl, build_shim};
 use crate::process::Process;
 use crate::product::{Product, convert_path, get_first_cell};
 use crate::random::{Random, Stream};
 use crate::record::SyncOutput;
 use crate::report::Distribution;
+use crate::sandboxes::link::DelayedLink;
 use crate::time::{MILLISECOND, SECOND, get_time, sleep_for};
 
 const COMMAND_TIMEOUT: u64 = 60 * SECOND;
@@ -29,8 +33,12 @@ const STANDBY_SETTING: &str = "ANY 1 (*)";
 #[derive(clap::Args)]
 pub struct PostgresOptions {
     /// A database to create on a running remote, with the admin token in ANABRANCH_TOKEN
-    #[arg(long)]
-    url: String,
+    #[arg(long, required_unless_present = "round_trip_ms")]
+    url: Option<String>,
+    /// Start three local nodes instead, with this round trip on each link. `benchmarks/compare-write` does
+    /// the same for PostgreSQL
+    #[arg(long = "round-trip", value_name = "MILLISECONDS", conflicts_with = "url")]
+    round_trip_ms: Option<u64>,
     /// The primary, as a `postgresql://` URL. `benchmarks/start-postgres` starts one
     #[arg(long, value_name = "URL")]
     postgres_url: String,
@@ -110,6 +118,12 @@ pub fn compare_with_postgres(
     product: &Product,
 ) -> Result<PostgresReport> {
     let directories = options.directories.create_directories()?;
+    let local = options.round_trip_ms.map(|it| start_distant_cluster(product, &directories, it));
+    let local = local.transpose()?;
+    let (product, url) = match &local {
+        Some((cluster, _)) => (&cluster.client, &cluster.database_url),
+        None => (product, options.url.as_ref().context("--url is missing")?),
+    };
     let get_path = |name| directories.work.path().join(name);
     // Several hosts may use one primary at the same time.
     let table = format!("writes_{}", get_time());
@@ -121,10 +135,10 @@ pub fn compare_with_postgres(
     product.execute_command(&["init", convert_path(&get_path("creator"))?])?;
     let creator = product.with_clone_directory(&get_path("creator"));
     creator.execute_command(&["sql", &definition, "--commit", "Create the table"])?;
-    creator.execute_command(&["remote", "add", "origin", &options.url])?;
+    creator.execute_command(&["remote", "add", "origin", url])?;
     creator.execute_command(&["push"])?;
 
-    let clone = product.create_clone(&options.url, &get_path("clone"), Some(&get_path("store")))?;
+    let clone = product.create_clone(url, &get_path("clone"), Some(&get_path("store")))?;
     let start_daemon =
         || Process::spawn(clone.create_command(&["fetch", "--follow"]).stdout(Stdio::null()));
     let mut daemon = options.has_fetch_daemon.then(start_daemon).transpose()?;
@@ -155,7 +169,7 @@ pub fn compare_with_postgres(
         format!("SELECT count(*) || ' ' || sum(id) || ' ' || sum(length(body)) FROM {table}");
     let row_count = 2 * round_count;
     let expected = format!("{row_count} {} {}", row_count * (row_count - 1) / 2, 100 * row_count);
-    let final_clone = product.create_clone(&options.url, &get_path("final-clone"), None)?;
+    let final_clone = product.create_clone(url, &get_path("final-clone"), None)?;
     let json = final_clone.query_json(&["sql", &query], COMMAND_TIMEOUT)?;
     let own = get_first_cell(&json).and_then(|cell| cell.as_str()).unwrap_or_default();
     let peer = query_value(&mut writers.postgres, &query)?;
@@ -166,6 +180,28 @@ pub fn compare_with_postgres(
     query_value(&mut writers.postgres, &format!("DROP TABLE {table}"))?;
     let [serve, postgres_connection, command_line, psql] = durations.map(Distribution::new);
     Ok(PostgresReport { serve, postgres_connection, command_line, psql, has_sync_option })
+}
+
+/// Starts three nodes that their peers and their clients reach only through the returned link.
+fn start_distant_cluster(
+    product: &Product,
+    directories: &RunDirectories,
+    round_trip_ms: u64,
+) -> Result<(Cluster, DelayedLink)> {
+    let (mut cluster, path) =
+        (Cluster::create(product, directories, 3, true)?, directories.work.path());
+    let addresses = Vec::from_iter(cluster.nodes.iter().map(|node| node.description.address));
+    let link = DelayedLink::start(&addresses, Duration::from_millis(round_trip_ms))?;
+    let control = ShimControl::create(path.join("shim-control"))?;
+    let variables = control.list_variables(&build_shim(path)?, &link.port_map);
+    for product in
+        cluster.nodes.iter_mut().map(|node| &mut node.product).chain([&mut cluster.client])
+    {
+        *product = product.with_variables(variables.clone());
+    }
+    cluster.start_nodes()?;
+    cluster.wait_for_voters(COMMAND_TIMEOUT)?;
+    Ok((cluster, link))
 }
 
 impl Writers<'_> {

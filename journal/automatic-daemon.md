@@ -25,8 +25,8 @@ exits and the next command starts its successor. Commands on a terminal do not c
 
 The daemon has no configuration. Each command, or the worker that ran it, sends its clone, remote, branch, leader and resolved
 credentials after its result is delivered. The daemon starts a thread for a new pair of URL and branch, and tells the workers to
-connect. A revoked token or a deleted clone ends that thread, and the next message replaces it. The thread reads the clone's state
-but never loads its workspace, which could take the clone's lock: a paused daemon would then block commands.
+connect. A revoked token ends that thread, and the next message replaces it. The thread reads the clone's state once and then opens
+only the store. It at first kept the clone open, as `fetch --follow` does, and an independent test could then not unmount a sandbox's volume.
 
 Workers used to ping through the daemon's clone with the daemon's token, and did not accept commands meanwhile. They now ping in a
 second thread, for the tokens that the daemon names. No token is in any environment.

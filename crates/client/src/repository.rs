@@ -510,12 +510,6 @@ impl Repository {
         sync::follow_current_branch(&self.storage, &self.connections, remote, should_stop)
     }
 
-    /// Like [`Repository::follow`], for the remote branch that the current branch pulls from. It never
-    /// locks the clone, and returns at once unless that is the branch `branch` at `url`.
-    pub fn follow_upstream(&self, url: &str, branch: &str, should_stop: &AtomicBool) -> Result<()> {
-        sync::follow_upstream(&self.storage, &self.connections, (url, branch), should_stop)
-    }
-
     /// Returns what a fetch daemon would keep ready for this clone. That is `None` without a remote
     /// branch, and for a full clone that shares no store.
     pub fn get_daemon_target(&self) -> Result<Option<crate::DaemonTarget>> {

@@ -145,9 +145,9 @@ impl Process {
         })
     }
 
-    /// Returns the size of the resident set in bytes.
+    /// Returns the size of the resident set without mapped files, in bytes.
     pub fn read_resident_size(self) -> Option<u64> {
-        Some(self.read_status_field("VmRSS:")?.parse::<u64>().ok()? << 10)
+        Some(self.read_status_field("RssAnon:")?.parse::<u64>().ok()? << 10)
     }
 
     /// Returns whether a signal has stopped the process, or its control group is frozen.

@@ -1,4 +1,4 @@
-//! `daemon`: inspects and stops the fetch daemon of the clone's store.
+//! `daemon`: inspects, starts and stops the fetch daemon of the clone's store.
 
 use std::io;
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use itertools::Itertools;
 use serde_json::json;
 
 use crate::context::Context;
-use crate::daemon::run_automatic_daemon;
+use crate::daemon::{DaemonSettings, run_automatic_daemon};
 use crate::error::{CommandError, Result};
 use crate::forwarding::run_worker;
 
@@ -37,6 +37,8 @@ pub struct Arguments {
 enum Action {
     /// Show whether the daemon runs, which branches it follows, and its recent warnings and errors
     Status,
+    /// Start the daemon or postpone its idle timeout, as other commands do, for a program that uses the library
+    Start,
     /// Stop the daemon, such as before copying or unmounting the store. The next command starts another
     Stop,
     /// Be the daemon of a store. A command starts this process
@@ -44,15 +46,23 @@ enum Action {
     Run { store_directory: PathBuf },
     /// Run forwarded commands. The daemon starts these processes
     #[command(hide = true)]
-    Worker { store_directory: PathBuf },
+    Worker {
+        store_directory: PathBuf,
+        /// Keep the executable in memory
+        #[arg(long)]
+        preload: bool,
+    },
 }
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     match arguments.action {
         Action::Status => print_status(context),
+        Action::Start => start_daemon(context),
         Action::Stop => stop_daemon(context),
         Action::Run { store_directory } => run_automatic_daemon(&store_directory, context),
-        Action::Worker { store_directory } => run_worker(&store_directory, context),
+        Action::Worker { store_directory, preload } => {
+            run_worker(&store_directory, preload, context)
+        }
     }
 }
 
@@ -80,6 +90,16 @@ fn print_status(context: &mut Context) -> Result<()> {
         output.print_line(format_args!("It follows {name:?} of {url}"))?;
     }
     messages.iter().try_for_each(|message| output.print_line(message))
+}
+
+fn start_daemon(context: &mut Context) -> Result<()> {
+    let repository = context.open_repository()?;
+    if DaemonSettings::load()?.announce_use(&repository, false).is_none() {
+        let hint = "a daemon needs a shared store or a lazy clone, a remote branch with a token, \
+                    and ANABRANCH_DAEMON unset or `on`";
+        return Err(CommandError::create_usage("cannot start a fetch daemon").with_hint(hint));
+    }
+    print_status(context)
 }
 
 fn stop_daemon(context: &mut Context) -> Result<()> {

@@ -99,7 +99,7 @@ pub enum Command {
     Verify(verify::Arguments),
     /// Free the disk space of unreachable data
     Gc(gc::Arguments),
-    /// Inspect or stop the fetch daemon of the clone's store
+    /// Inspect, start or stop the fetch daemon of the clone's store
     Daemon(daemon::Arguments),
     /// Configure, inspect and administer remotes
     Remote(remote::Arguments),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use anabranch_client::{Credentials, Options, Repository, Warning};
+use anabranch_client::{Credentials, DaemonTarget, Options, Repository, Warning};
 use anabranch_forwarding::CloneUse;
 use parking_lot::Mutex;
 
@@ -42,8 +42,8 @@ impl Followers {
         Self { options, idle_timeout, followers: BTreeMap::new(), messages }
     }
 
-    /// Follows the clone's branch through that clone and with its credentials, unless a thread does.
-    /// A thread ends if its clone is deleted or its token is revoked, and the next use replaces it.
+    /// Follows the clone's branch with its credentials, unless a thread does.
+    /// A thread ends if its token is revoked or its store is overwritten, and the next use replaces it.
     pub fn record_use(&mut self, clone_use: CloneUse) {
         let CloneUse { clone_directory, remote, branch: Some(branch), .. } = clone_use else {
             return;
@@ -64,8 +64,15 @@ impl Followers {
         let (stop_flag, messages) = (Arc::clone(&should_stop), self.messages.clone());
         let (url, branch) = key.clone();
         let follow = move || {
-            let result = Repository::open(clone_directory.as_ref(), options)
-                .and_then(|repository| repository.follow_upstream(&url, &branch, &stop_flag));
+            let target = Repository::open(clone_directory.as_ref(), options.clone())
+                .and_then(|repository| repository.get_daemon_target());
+            // The clone may have switched to another branch since its command.
+            let is_requested = |it: &DaemonTarget| {
+                it.url.to_string() == url && it.branch.as_ref() == Some(&branch)
+            };
+            let result = target.and_then(|target| {
+                target.filter(is_requested).map_or(Ok(()), |it| it.follow(&options, &stop_flag))
+            });
             if let Err(error) = result {
                 messages.push(format!("error: stopped following {branch:?} of {url}: {error}"));
             }

@@ -65,7 +65,9 @@ impl DaemonSettings {
         match address.connect() {
             Ok((channel, _)) => channel.send(&request, &[]).ok(),
             Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
-                spawn_daemon(&target, &address, &request).ok()
+                let result = spawn_daemon(&target, &address, &request);
+                // Another command has been faster.
+                result.or_else(|_| address.connect()?.0.send(&request, &[])).ok()
             }
             Err(_) => None,
         }

@@ -6,17 +6,18 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use anabranch_base::get_variable;
 use anabranch_client::{Options, Repository};
 use anabranch_forwarding::{
-    CloneUse, DaemonAddress, DaemonListener, DaemonRequest, DaemonStatus, read_file_id,
-    wait_for_events,
+    CloneUse, DaemonAddress, DaemonListener, DaemonRequest, DaemonStatus, TOKEN_VARIABLE,
+    read_file_id, wait_for_events,
 };
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::{FdFlags, fcntl_getfd};
 
 use super::followers::Followers;
 use super::workers::Workers;
-use super::{DaemonSettings, FINGERPRINT};
+use super::{DaemonSettings, FINGERPRINT, describe_use};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::forwarding::OWN_EXECUTABLE;
@@ -54,6 +55,10 @@ pub fn start_manual_daemon(repository: &Repository) -> Result<()> {
     let address = DaemonAddress::new(&store_directory)?;
     let mut service = Service::new(&store_directory, repository.get_options().clone(), false)?;
     service.workers.start(WORKER_COUNT);
+    let (target, token) = (repository.get_daemon_target()?, get_variable(TOKEN_VARIABLE));
+    if let Some(own_use) = target.and_then(|target| describe_use(&target, token, false)) {
+        service.record_use(own_use);
+    }
     std::thread::Builder::new().spawn(move || {
         loop {
             match address.bind() {

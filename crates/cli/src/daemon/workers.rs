@@ -113,7 +113,7 @@ impl Workers {
             worker.process.take_if(|(child, _)| !matches!(child.try_wait(), Ok(None)));
             let should_start = worker.process.is_none() && Instant::now() >= worker.next_start_time;
             if should_start {
-                worker.process = spawn_worker(&self.store_directory).ok();
+                worker.process = spawn_worker(&self.store_directory, self.base_count > 1).ok();
                 worker.next_start_time = Instant::now() + RESTART_INTERVAL;
             }
             if should_start || is_ping_due {
@@ -132,10 +132,12 @@ impl Workers {
     }
 }
 
-fn spawn_worker(store_directory: &Path) -> io::Result<(Child, Channel)> {
+/// A lazy clone is too short-lived to be worth `preloads_code`.
+fn spawn_worker(store_directory: &Path, preloads_code: bool) -> io::Result<(Child, Channel)> {
     let (channel, worker_channel) = Channel::create_pair()?;
     let mut command = create_own_command()?;
     command.args(["daemon", "worker"]).arg(store_directory).stdin(OwnedFd::from(worker_channel));
+    command.args(preloads_code.then_some("--preload"));
     // Ctrl-C and Ctrl-Z in the terminal of `fetch --follow` must not reach the clients' commands.
     Ok((command.process_group(0).spawn()?, channel))
 }

@@ -58,7 +58,15 @@ impl ClientCache {
         let options = ClientOptions { leader_hint, ..options.clone() };
         let client =
             self.get_client(url.parse()?, Credentials { token, ca_certificate }, options)?;
-        client.get_database_status().map(drop)
+        client.connect_to_leader()
+    }
+
+    /// Replaces the connections that nodes have closed, as in a failover, before a command needs them.
+    pub fn replace_closed_connections(&self) {
+        let clients: Vec<_> = self.0.lock().iter().rev().map(|it| Arc::clone(&it.client)).collect();
+        for client in clients.iter().filter(|client| client.remove_closed_connections()) {
+            client.connect_to_leader().ok();
+        }
     }
 
     fn get_client(

@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_client::DaemonTarget;
 use anabranch_forwarding::{
@@ -14,8 +14,9 @@ use anabranch_forwarding::{
     wait_for_events,
 };
 use anabranch_protocol::ClientOptions;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches};
 use rustix::event::{PollFd, PollFlags};
+use rustix::mm::{Advice, madvise};
 use rustix::net::SocketAddrUnix;
 
 use super::OWN_EXECUTABLE;
@@ -30,19 +31,23 @@ use crate::signals::register_stop_flag;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often an idle worker checks its stop flag and, if it has none, the addresses.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A worker that a command has left larger than this is replaced.
+/// The mean time between two checks for closed connections.
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const PRELOAD_INTERVAL: Duration = Duration::from_secs(30);
+/// A worker that a command has left with more private memory than this is replaced.
 const MAX_RESIDENT_SIZE: u64 = 128 << 20;
 /// The exit status of a Rust program that panics.
 const PANIC_STATUS: u8 = 101;
 
 /// Runs forwarded commands until the daemon, whose channel is stdin, exits or this process should be
 /// replaced.
-pub fn run_worker(store_directory: &Path, context: &Context) -> Result<()> {
-    let worker = Worker::new(store_directory)?;
+pub fn run_worker(store_directory: &Path, preloads_code: bool, context: &Context) -> Result<()> {
+    let mut worker = Worker::new(store_directory)?;
     let (should_stop, stdin) = (register_stop_flag()?, io::stdin());
     let daemon_channel = Channel::from(stdin.as_fd().try_clone_to_owned()?);
     let (clients, options) = (worker.clients.clone(), context.create_client_options());
-    std::thread::Builder::new().spawn(move || run_pings(&daemon_channel, &clients, &options))?;
+    std::thread::Builder::new()
+        .spawn(move || prepare_for_commands(&daemon_channel, &clients, &options, preloads_code))?;
     let mut listener = None;
     while !should_stop.load(Ordering::Relaxed) {
         listener = listener.or_else(|| worker.bind_listener());
@@ -80,10 +85,41 @@ pub fn run_worker(store_directory: &Path, context: &Context) -> Result<()> {
 }
 
 /// Connects to the remotes that the daemon names. The next command that needs one reports its failure.
-fn run_pings(daemon_channel: &Channel, clients: &ClientCache, options: &ClientOptions) {
-    while let Ok((remote, [])) = daemon_channel.receive(Duration::MAX) {
-        clients.ping_remote(remote, options).ok();
+fn prepare_for_commands(
+    daemon_channel: &Channel,
+    clients: &ClientCache,
+    options: &ClientOptions,
+    preloads_code: bool,
+) {
+    let mut next_preload_time = preloads_code.then(Instant::now);
+    loop {
+        // The random part spreads the handshakes of all hosts after a failover.
+        match daemon_channel.receive(CHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.5))) {
+            Ok((remote, [])) => _ = clients.ping_remote(remote, options),
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                clients.replace_closed_connections();
+                if next_preload_time.is_some_and(|time| Instant::now() >= time) {
+                    next_preload_time = Some(Instant::now() + PRELOAD_INTERVAL);
+                    preload_code();
+                }
+            }
+            Err(_) => return,
+        }
     }
+}
+
+/// Maps the executable's pages, and keeps them in the page cache. Otherwise the first sync, conflict or
+/// upgrade after a quiet period waits for page faults and disk reads.
+fn preload_code() {
+    unsafe extern "C" {
+        /// The linker defines these at the start of the image and at the end of its code.
+        static __executable_start: u8;
+        static etext: u8;
+    }
+    let (start, end) = (&raw const __executable_start, &raw const etext);
+    let length = end.addr() - start.addr();
+    // SAFETY: this advice changes no contents, and fails for a range that is not readable.
+    unsafe { madvise(start.cast_mut().cast(), length, Advice::LinuxPopulateRead) }.ok();
 }
 
 /// The end of a forwarded command.
@@ -100,6 +136,8 @@ struct Worker {
     /// The stdout, stderr and current directory between commands.
     own_files: [OwnedFd; 3],
     clients: ClientCache,
+    /// Building it for each command would take a sixth of the CPU time of a sync.
+    parser: clap::Command,
 }
 
 impl Worker {
@@ -113,6 +151,7 @@ impl Worker {
                 File::open(".").or_else(|_| File::open("/"))?.into(),
             ],
             clients: ClientCache::default(),
+            parser: CommandLine::command(),
         })
     }
 
@@ -122,7 +161,7 @@ impl Worker {
     }
 
     /// Runs the client's command. After an error, the command has not started.
-    fn serve_client(&self, channel: &Channel) -> io::Result<Outcome> {
+    fn serve_client(&mut self, channel: &Channel) -> io::Result<Outcome> {
         // The client has connected, but is still preparing its request.
         let privileges = Process::authenticate_peer(channel).and_then(Process::read_privileges);
         let (Request { arguments, author, token }, [kill_pipe, stdout, stderr, directory]) =
@@ -131,7 +170,11 @@ impl Worker {
         if privileges? != self.privileges {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        let command_line = CommandLine::try_parse_from(arguments).map_err(io::Error::other)?;
+        let command_line = self
+            .parser
+            .try_get_matches_from_mut(arguments)
+            .and_then(|mut it| CommandLine::from_arg_matches_mut(&mut it))
+            .map_err(io::Error::other)?;
         command_line.command.classify_for_forwarding().ok_or(io::ErrorKind::Unsupported)?;
         install_streams(&stdout, &stderr)?;
         rustix::process::fchdir(directory)?;

@@ -5,7 +5,9 @@ use std::fs;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::forwarding::{read_process_file, repeat_until_forwarded, wait_for_exit};
+use crate::forwarding::{
+    list_open_files, read_process_file, repeat_until_forwarded, wait_for_exit,
+};
 use crate::lazy::create_lazy_clone;
 use crate::support::{BINARY, CloneDirectory, Output, Process, Sandbox, wait_until};
 
@@ -162,15 +164,17 @@ fn the_daemon_follows_each_branch_and_remote_and_outlasts_a_clone_and_a_token() 
     writer.run_json(&["token", "revoke", &token["id"].to_string()]);
     wait_until("the revoked token ends a follower", || get_status(&topic)["messages"] != json!([]));
     sandbox.run_json(&["clone", url, "second", "--store", "store"]);
-    for name in ["second", "agent"] {
-        wait_until("the follower is replaced", || {
-            sandbox.get_clone(name).run_json(&["log"]);
-            get_status(&topic)["branches"] == expected
-        });
-        wait_until_followed(&sandbox, &writer);
-        fs::remove_dir_all(sandbox.get_directory().join(name)).unwrap();
-        wait_until("the clone's follower has ended", || get_status(&topic)["branches"] != expected);
-    }
+    wait_until("the follower is replaced", || {
+        sandbox.get_clone("second").run_json(&["log"]);
+        get_status(&topic)["branches"] == expected
+    });
+    fs::remove_dir_all(sandbox.get_directory().join("second")).unwrap();
+    wait_until_followed(&sandbox, &writer);
+    // An open file would keep the clone's volume from being unmounted.
+    let daemon = find_daemon(&topic).unwrap();
+    wait_until("the daemon has no file of a clone", || {
+        list_open_files(daemon).iter().all(|(_, path)| !path.contains("/.anabranch"))
+    });
 }
 
 #[test]
@@ -188,7 +192,8 @@ fn a_lazy_clone_has_few_workers_and_follows_nothing() {
 fn fetch_follow_replaces_an_automatic_daemon() {
     let sandbox = create_sandbox();
     let agent = sandbox.get_clone("agent");
-    agent.run_json(&["sync"]);
+    assert_eq!(agent.run_json(&["daemon", "start"])["is_automatic"], true);
+    sandbox.get_clone("writer").expect_error(&["daemon", "start"], "usage");
     let automatic_daemon = find_daemon(&agent).unwrap();
     let mut daemon = Process::spawn_piped(&mut agent.create_command(&["fetch", "--follow"]));
     wait_for_exit(automatic_daemon);

@@ -80,6 +80,18 @@ impl Fixture {
         (client, worker.unwrap())
     }
 
+    /// Returns the open files of all workers.
+    fn list_paths(&self) -> Vec<String> {
+        self.list_workers().into_iter().flat_map(list_open_files).map(|file| file.1).collect()
+    }
+
+    fn list_connections(&self) -> Vec<String> {
+        let table = fs::read_to_string("/proc/net/tcp").unwrap();
+        let inodes = table.lines().filter_map(|line| line.split_whitespace().nth(9));
+        let sockets: Vec<_> = inodes.map(|inode| format!("socket:[{inode}]")).collect();
+        self.list_paths().into_iter().filter(|path| sockets.contains(path)).collect()
+    }
+
     fn find_node(&self) -> Pid {
         let status = self.sandbox.run_json(&["cluster", "status", "--data", CLUSTER_DIRECTORY]);
         Pid::from_raw(status["nodes"][0]["pid"].as_i64().unwrap() as i32).unwrap()
@@ -99,7 +111,7 @@ pub fn read_process_file(id: Pid, name: &str) -> String {
 }
 
 /// Returns the descriptor and the path of each open file.
-fn list_open_files(id: Pid) -> Vec<(String, String)> {
+pub fn list_open_files(id: Pid) -> Vec<(String, String)> {
     let entries = fs::read_dir(format!("/proc/{}/fd", id.as_raw_nonzero())).into_iter().flatten();
     let describe_file = |entry: fs::DirEntry| {
         let path = fs::read_link(entry.path()).ok()?;
@@ -329,22 +341,16 @@ fn no_command_runs_twice_while_workers_are_killed() {
 fn a_worker_keeps_its_connection_and_no_file_of_a_clone() {
     let fixture = Fixture::start();
     fixture.run_forwarded(&["sql", INCREMENT, "--commit", "Increment", "--push"]).expect_success();
-    let list_paths = || -> Vec<_> {
-        fixture.list_workers().into_iter().flat_map(list_open_files).map(|file| file.1).collect()
-    };
     wait_until("the workers have closed the clones and the store", || {
-        list_paths().iter().all(|path| !path.contains("/store") && !path.contains("/.anabranch"))
+        fixture
+            .list_paths()
+            .iter()
+            .all(|path| !path.contains("/store") && !path.contains("/.anabranch"))
     });
-    let list_connections = || -> Vec<_> {
-        let table = fs::read_to_string("/proc/net/tcp").unwrap();
-        let inodes = table.lines().filter_map(|line| line.split_whitespace().nth(9));
-        let sockets: Vec<_> = inodes.map(|inode| format!("socket:[{inode}]")).collect();
-        list_paths().into_iter().filter(|path| sockets.contains(path)).collect()
-    };
     wait_until("a sync reuses a connection", || {
-        let connections = list_connections();
+        let connections = fixture.list_connections();
         fixture.run_forwarded(&["sync"]).expect_success();
-        !connections.is_empty() && list_connections() == connections
+        !connections.is_empty() && fixture.list_connections() == connections
     });
 }
 
@@ -360,6 +366,29 @@ fn a_worker_does_not_use_a_connection_that_the_remote_has_closed() {
     // On a loaded machine the only attempt can time out.
     let output = fixture.run_forwarded(&sync);
     assert!(output.status.success() || output.stderr.contains("did not respond"), "{output:#?}");
+}
+
+#[test]
+fn workers_replace_their_closed_connections_without_a_command() {
+    let fixture = Fixture::start();
+    wait_until("each worker has a connection", || fixture.list_connections().len() >= 4);
+    let closed = fixture.list_connections();
+    for action in ["down", "up"] {
+        fixture.sandbox.run_json(&["cluster", action, "--data", CLUSTER_DIRECTORY]);
+    }
+    wait_until("each worker has a new connection", || {
+        fixture.list_connections().iter().filter(|it| !closed.contains(it)).count() >= 4
+    });
+}
+
+#[test]
+fn a_worker_parses_each_command_as_a_new_process_does() {
+    let fixture = Fixture::start();
+    for _ in 0..3 {
+        fixture.run_forwarded(&["sql", "SELECT 1", "--json"]).expect_success().parse_json();
+        let output = fixture.run_forwarded(&["sql", "SELECT 1 AS n", "--format", "csv"]);
+        assert_eq!(Vec::from_iter(output.stdout.lines()), ["n", "1"]);
+    }
 }
 
 #[test]

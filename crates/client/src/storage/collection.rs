@@ -24,11 +24,7 @@ impl CollectionScheduler {
     /// A failure here only postpones the collection, so it is not an error of the write that has
     /// already succeeded.
     pub fn start_if_due(&self, storage: &CloneStorage, stores: &Stores) {
-        let request = &stores.mirror_store.compaction_request;
-        let is_due = || {
-            request.as_ref().is_some_and(|request| request.swap(false, Ordering::AcqRel))
-                || stores.list_stores().any(|store| store.should_collect_garbage().unwrap_or(false))
-        };
+        let is_due = || stores.take_due_maintenance();
         match &self.collector {
             GarbageCollector::External(start) if is_due() => start(storage.get_directory()),
             GarbageCollector::Thread

@@ -6,6 +6,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anabranch_history::History;
 use anabranch_mirror::{
@@ -57,6 +58,19 @@ impl Stores {
             None => (own, None),
         };
         Ok(Self::new(options, shared, private, None))
+    }
+
+    /// Opens a shared store without any of its clones.
+    pub fn open_shared(options: &Options, directory: &Path) -> Result<Self> {
+        let shared = DiskStore::open(Arc::clone(&options.file_system), directory)?;
+        Ok(Self::new(options, Arc::new(shared), None, None))
+    }
+
+    /// Returns whether a collection or a compaction is due, which the caller must then start.
+    pub fn take_due_maintenance(&self) -> bool {
+        let request = self.mirror_store.compaction_request.as_ref();
+        request.is_some_and(|request| request.swap(false, Ordering::AcqRel))
+            || self.list_stores().any(|store| store.should_collect_garbage().unwrap_or(false))
     }
 
     /// Returns the same stores without any open file or cached node of this view.

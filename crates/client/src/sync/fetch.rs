@@ -4,16 +4,16 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anabranch_mirror::{FetchDaemon, MirrorError, RemoteLog, VersionRange};
-use anabranch_protocol::RemoteUrl;
+use anabranch_protocol::{DatabaseId, RemoteUrl};
 use anabranch_store::StoreError;
 use anabranch_table::SchemaVersion;
 
 use super::report::{Meter, SyncReport};
 use super::round_trip::{PullTarget, fetch_mirror};
 use crate::connections::{ConnectionCache, find_leader_hint};
-use crate::remote::{RemoteBranch, open_client};
-use crate::storage::{CloneStorage, Upstream};
-use crate::{Error, Result};
+use crate::remote::open_client;
+use crate::storage::{CloneStorage, Stores};
+use crate::{Error, GarbageCollector, Options, Result};
 
 /// How often the daemon of a lazy clone checks whether it has to stop.
 const LAZY_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
@@ -59,6 +59,43 @@ pub struct DaemonTarget {
     pub leader_hint: Option<String>,
     /// The remote branch that the store mirrors. A lazy clone has none.
     pub branch: Option<String>,
+    database_id: Option<DatabaseId>,
+    version: SchemaVersion,
+}
+
+impl DaemonTarget {
+    /// Like [`crate::Repository::follow`], without any file of the clone, which can therefore be
+    /// deleted or unmounted. It also returns when the store is replaced, and when a collection is due
+    /// but the clone is gone. Only [`GarbageCollector::External`] collects.
+    pub fn follow(&self, options: &Options, should_stop: &AtomicBool) -> Result<()> {
+        let Some(branch_name) = self.branch.clone() else { return Ok(()) };
+        let client = open_client(self.url.clone(), options, None)?;
+        let remote = RemoteLog { client, branch_name, database_id: self.database_id };
+        let mut daemon = FetchDaemon::new(remote, self.version);
+        let mut stores = Stores::open_shared(options, &self.store_directory)?;
+        let fingerprint = stores.shared.read_fingerprint()?;
+        while !should_stop.load(Ordering::Relaxed)
+            && stores.shared.read_fingerprint()? == fingerprint
+            && !stores.shared.has_moved_segments()?
+        {
+            stores = stores.get_current_view();
+            match daemon.poll_remote(&stores.mirror_store) {
+                Err(MirrorError::Store(StoreError::StaleHandle(_))) => break,
+                result => result?,
+            }
+            if let GarbageCollector::External(start_collection) = &options.garbage_collector
+                && stores.take_due_maintenance()
+            {
+                if CloneStorage::inspect_clone(&self.clone_directory).ok().map(|it| it.0).as_ref()
+                    != Some(&self.store_directory)
+                {
+                    break;
+                }
+                start_collection(&self.clone_directory);
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Implements [`crate::Repository::get_daemon_target`].
@@ -78,6 +115,8 @@ pub(crate) fn get_daemon_target(storage: &CloneStorage) -> Result<Option<DaemonT
         leader_hint: find_leader_hint(config, &url, Some(&stores)),
         url,
         branch: (!state.mode.is_lazy).then(|| upstream.branch.clone()),
+        database_id: config.database_id,
+        version: state.branch.published_version,
     }))
 }
 
@@ -92,33 +131,6 @@ pub(crate) fn follow_current_branch(
     let (remote, version) =
         (connections.get_remote_branch(&workspace, remote)?, workspace.get_version());
     drop(workspace);
-    run_fetch_daemon(storage, remote, version, should_stop)
-}
-
-/// Implements [`crate::Repository::follow_upstream`].
-pub(crate) fn follow_upstream(
-    storage: &CloneStorage,
-    connections: &ConnectionCache,
-    (url, branch): (&str, &str),
-    should_stop: &AtomicBool,
-) -> Result<()> {
-    // Loading the workspace could lock the clone, and a paused daemon would then block its commands.
-    let state = storage.read_state()?;
-    let is_requested = |upstream: &Upstream| {
-        upstream.branch == branch
-            && state.remotes.get(&upstream.remote).is_some_and(|config| config.url == url)
-    };
-    let Some(upstream) = state.branch.upstream.clone().filter(is_requested) else { return Ok(()) };
-    let remote = connections.get_anonymous_branch(&storage.get_stores(), &state, upstream)?;
-    run_fetch_daemon(storage, remote, state.branch.published_version, should_stop)
-}
-
-fn run_fetch_daemon(
-    storage: &CloneStorage,
-    remote: RemoteBranch,
-    version: SchemaVersion,
-    should_stop: &AtomicBool,
-) -> Result<()> {
     let create_daemon = |url: &RemoteUrl| {
         // A client of its own, without the leader's address, spreads daemons over the nodes.
         let client = open_client(url.clone(), storage.get_options(), None)?;

@@ -39,9 +39,7 @@ pub use self::clone::CloneRequest;
 pub(crate) use self::clone::create_clone;
 use self::exchange::{Exchange, Interruption, LockPolicy, StepResult};
 pub use self::fetch::DaemonTarget;
-pub(crate) use self::fetch::{
-    fetch_entries, follow_current_branch, follow_upstream, get_daemon_target,
-};
+pub(crate) use self::fetch::{fetch_entries, follow_current_branch, get_daemon_target};
 pub(crate) use self::migration::migrate_and_sync;
 pub(crate) use self::other_remotes::record_unsettled_push;
 use self::other_remotes::select_upstream;

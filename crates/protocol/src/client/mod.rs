@@ -149,6 +149,17 @@ impl RemoteClient {
         self.router.lock().adopt_relay(relay);
     }
 
+    /// Leaves an idle connection to the leader, so that the next write needs only its own round trip.
+    pub fn connect_to_leader(&self) -> Result<()> {
+        self.call_leader::<Fence>(&Request::GetFence { deleted_branch: None }).map(drop)
+    }
+
+    /// Drops the idle connections that their nodes have closed, and returns whether there were any.
+    pub fn remove_closed_connections(&self) -> bool {
+        let mut connections = self.idle_connections.lock();
+        connections.extract_if(.., |(_, connection)| !connection.is_reusable()).count() > 0
+    }
+
     /// Returns the number of attempts sent so far.
     pub fn get_request_count(&self) -> u64 {
         self.request_count.load(Ordering::Relaxed)

@@ -39,3 +39,23 @@ second thread, for the tokens that the daemon names. No token is in any environm
 - Until the daemon calls `listen` itself, the kernel names the starting command as the socket's peer. `daemon stop` must not signal it.
 - An automatic daemon has no stderr. A log file in the store would change its contents and ownership rules, so the last 20
   messages stay in memory for `daemon status`.
+
+## Libraries
+
+A program that uses the library keeps its own connection, so it needs no worker. It does need the followed mirror, compaction and the
+prepared upgrade. A thread in each program would give a host as many followers as programs, and short programs none. The Python package
+therefore runs `anabranch daemon start` at most every two minutes, and a Rust program can do the same.
+
+## Lazy clones
+
+`fleet sandboxes --rows 600000 --sandboxes 300 --lifetime 20`, one run on eight cores and tmpfs, with a round trip of 30 ms. The machine was busy.
+
+| Operation | Samples | Round trips: p50, max | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Sync | 990 | 1, 1 | 48 | 172 |
+| Upgrade with ten pending commits | 210 | 8, 8 | 606 | 1,142 |
+| Empty directory until a claim | 300 | 15, 33 | 502 | 940 |
+
+Every sync takes one round trip, so the rest of its p99 is not the network's. The nodes rekeyed on the same eight cores as all sandboxes and
+their proxies. That is the likely cause, and it was not profiled. The first claim still opens its own connection, because the daemon starts
+only when `clone` ends.

@@ -70,3 +70,51 @@ A worker's proportional set size was 4 MiB when unused and 8 MiB after 720 comma
   stdout. A worker that is left above 128 MiB is replaced.
 - **Terminals.** A worker is outside their job control, and a person does not notice the difference.
 - **Requiring the same control group.** A daemon that runs as a service would never be used.
+
+## The second round
+
+On 100 hosts, starting, forwarding and exiting took 7.8 ms of a sync's 38 ms, more than its computing. Those machines charge heavily for
+each page fault and each wake-up. `perf record -e page-faults` of a release build without LTO attributed the 424 faults of a process
+that parses its arguments and finds no clone:
+
+| Cause | Faults |
+|---|---|
+| Relocating 37,000 pointers of the position-independent executable | 184 |
+| Building the argument parser | About 110 |
+| mimalloc's constructor and the Rust runtime | About 40 |
+| The loader, the libraries and the rest | About 90 |
+
+| Change | Its own effect |
+|---|---|
+| Forward from a constructor that precedes mimalloc's, after a scan of the arguments for `-C` | A forwarded `status` has 316 faults. It had 485 in the table above, with more relocations. `anabranch-forward` has 101, and `true` 48 |
+| Send the request with the connection, instead of waiting for `Ready` | Two wake-ups instead of four. It was not timed by itself |
+| Build the worker's parser once | It was 10% of a worker's samples, or 0.4 ms a command |
+| Map the executable when a worker starts, and again every 30 s | A worker's first sync took 2.4 instead of 3.3 ms of CPU time, in one run each. Its purpose is hosts that evict idle pages, where it was not measured |
+| Forward a plain `migrate` | It saves the handshake. A long one occupies a worker, so the daemon adds workers while commands find none |
+| Reconnect 1 to 3 s after a node closes an idle connection | Not timed. The first sync after a failover would pay a handshake and a redirect |
+
+The two steps had existed because files in a paused worker's socket keep their readers waiting. The client now creates the kill pipe
+itself and sends its read end with those files. A pipe that is still in a socket signals too, so the client's exit kills a worker that has
+not even accepted it. The worker shuts its listener down before it accepts. Otherwise a second client could arm a pipe that nobody disarms.
+
+"Repeating a sync whose worker is lost" is no longer left out. The objection was that the first run may have done something that only it
+could report. All such effects are state writes, and since [the mark is an annotation](deferred-push-mark.md), a sync makes none before
+its reply. The client compares the state's generation, and runs the command itself if that is unchanged. `sql` still reports `in_doubt`,
+because it may have printed rows.
+
+### What stands in the way
+
+These are medians of 60 syncs of one standard commit, at 600,000 rows, with three nodes and TLS on loopback and tmpfs. The host had four
+cores of a busy machine. The times include about 1.5 ms for Python to start a process, and have only the first two changes.
+
+| Part | ms |
+|---|---|
+| The whole sync, through `anabranch`; through `anabranch-forward` | 10.1; 9.2 |
+| Waiting for the remote | 3.1 |
+| The worker's computing, with one `fdatasync` on tmpfs | 2.2 |
+
+- **`anabranch` cannot forward as cheaply as `anabranch-forward`, so both stay.** Nearly all of the remaining 215 faults are relocations,
+  which the loader applies before any code of the program runs. Only a fixed address removes them, and the same file is the node, which
+  runs its clients' SQL in C code. `scripts/build-release --static` is for hosts that accept that.
+- **The worker's 2.2 ms have no peak.** Applying the reply's entries is about a fifth, and so is opening and locking the clone. It
+  makes about 220 system calls. Keeping clones open could save about 0.4 ms, and would bring back the problems listed above.

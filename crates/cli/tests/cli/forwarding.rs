@@ -247,7 +247,7 @@ fn a_write_whose_worker_is_killed_or_paused_is_in_doubt_and_releases_the_clone()
         client.wait_for_output().expect_error("in_doubt");
         fixture.check_next_increment(expected_value);
     }
-    wait_until("the workers are replaced", || fixture.list_workers().len() >= 4);
+    wait_until("the workers are replaced", || fixture.list_workers().len() == 4);
 }
 
 #[test]

@@ -1,0 +1,351 @@
+"""The schema, and the agents that edit and sync one clone each."""
+
+import itertools
+import random
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from machines import Host, Json, Recorder, run_shell
+
+SEED_EVENT_COUNT = 25_000
+MIGRATIONS = [
+    """CREATE TABLE ledger (id INTEGER PRIMARY KEY, counter INTEGER, delta INTEGER, ticket INTEGER,
+        cell INTEGER, previous INTEGER, payload TEXT);
+    CREATE TABLE counters (id INTEGER PRIMARY KEY, n INTEGER NOT NULL DEFAULT 0 MERGE SUM);
+    CREATE TABLE tickets (id INTEGER PRIMARY KEY, value INTEGER);
+    CREATE TABLE cells (id INTEGER PRIMARY KEY, value INTEGER);
+    CREATE INDEX cells_by_value ON cells (value);
+    CREATE TABLE events (id TEXT PRIMARY KEY, operation INTEGER, created_at TIMESTAMP);
+    CREATE INDEX events_by_operation ON events (operation);
+    CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY);""",
+    "ALTER TABLE events REKEY id ORDERED BY created_at ON DUPLICATE KEEP;",
+    """ALTER TABLE ledger ADD COLUMN doubled INTEGER; UPDATE ledger SET doubled = delta * 2;
+    CREATE INDEX ledger_by_counter ON ledger (counter);
+    CREATE TABLE totals (id INTEGER PRIMARY KEY, n INTEGER NOT NULL DEFAULT 0 MERGE SUM);
+    INSERT INTO totals SELECT 1, count(*) FROM events;""",
+    "ALTER TABLE events ADD COLUMN successor INTEGER; UPDATE events SET successor = operation + 1;",
+    "ALTER TABLE cells ADD COLUMN note TEXT; CREATE INDEX events_by_time ON events (created_at);",
+]
+SEED_ROWS = f"""INSERT INTO tickets VALUES (1, 0);
+    WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 20)
+    INSERT INTO counters (id) SELECT i FROM s;
+    INSERT INTO cells SELECT id, 0 FROM counters;
+    WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < {SEED_EVENT_COUNT})
+    INSERT INTO events SELECT 'seed' || i, -i, '2025-01-01T00:00:00Z' FROM s;"""
+operation_ids = itertools.count(1)
+
+
+def render_observation(version: int) -> str:
+    """Each column whose name ends with `_error` must be 0."""
+    doubled = "(SELECT count(*) FROM ledger WHERE doubled IS NOT delta * 2)"
+    total = "(SELECT n FROM totals) - (SELECT count(*) FROM events)"
+    successor = (
+        "(SELECT count(*) FROM events WHERE operation > -50 AND successor IS NOT operation + 1)"
+    )
+    return f"""SELECT (SELECT group_concat(id) FROM ledger) AS operations,
+    (SELECT group_concat(id) FROM notes) AS notes,
+    (SELECT group_concat(value) FROM (SELECT value FROM cells ORDER BY id)) AS cells,
+    (SELECT sum(n) FROM counters) - (SELECT coalesce(sum(delta), 0) FROM ledger) AS counter_error,
+    (SELECT coalesce(sum(operation), 0) FROM events WHERE operation > 0)
+        - (SELECT coalesce(sum(id), 0) FROM ledger) AS event_error,
+    (SELECT count(*) FROM events) - (SELECT count(*) FROM ledger) - {SEED_EVENT_COUNT} AS row_count_error,
+    (SELECT sum(value) FROM cells WHERE value > 0) - (SELECT sum(value + id - id) FROM cells) AS index_error,
+    (SELECT value FROM tickets) - (SELECT count(ticket) FROM ledger) AS ticket_error,
+    {doubled if version >= 3 else 0} AS doubled_error, {total if version >= 3 else 0} AS total_error,
+    {successor if version >= 4 else 0} AS successor_error"""
+
+
+def parse_integers(text: str | None) -> list[int]:
+    return [int(item) for item in text.split(",")] if text else []
+
+
+class Agent:
+    """Has its own token, author name and side for --on-conflict."""
+
+    def __init__(
+        self, recorder: Recorder, host: Host, index: int, url: str, seed: int, is_lazy: bool
+    ) -> None:
+        self.recorder, self.host, self.url, self.is_lazy = recorder, host, url, is_lazy
+        self.name = f"agent{index}"
+        self.random = random.Random(seed * 1000 + index)
+        self.side = self.random.choice(["ours", "theirs"])
+        self.version = 1
+        self.is_finishing = False
+        self.upgrade_time: float | None = None
+        self.revertible_commits: list[tuple[int, str]] = []
+        self.environment = {"HOME": host.home, "ANABRANCH_AUTHOR": self.name}
+        self.read_token = self.create_token("read")
+        self.environment["ANABRANCH_TOKEN"] = self.create_token("write", "--author", self.name)
+        options = ["--lazy"] if is_lazy else ["--store", host.store]
+        code, output = recorder.run_command(
+            "clone", url, self.directory, *options, environment=self.environment
+        )
+        assert code == "ok", output
+        recorder.record_event("agent", agent=self.name, side=self.side, url=url, is_lazy=is_lazy)
+
+    @property
+    def directory(self) -> str:
+        """A power loss can undo a move, so the path is looked up."""
+        with suppress(OSError, StopIteration):
+            return str(next(Path(self.host.name).glob(f"{self.name}-*")))
+        return f"{self.host.name}/{self.name}-0"
+
+    def create_token(self, role: str, *options: str) -> str:
+        _, output = self.recorder.run_command(
+            "token", "create", "--url", self.url, "--role", role, *options
+        )
+        return str(output["token"])
+
+    def run_command(
+        self, *arguments: str, kill_rate: float = 0.0, **labels: Any
+    ) -> tuple[str, Json]:
+        is_killed = not self.is_finishing and self.random.random() < kill_rate
+        if kill_rate and not self.is_finishing and self.random.random() < 0.3:
+            arguments += ("--retry-timeout", self.random.choice(["50ms", "500ms"]))
+        token = {"ANABRANCH_TOKEN": self.read_token} if labels.get("is_unauthorized") else {}
+        return self.recorder.run_command(
+            "-C",
+            labels.pop("directory", self.directory),
+            *arguments,
+            environment={**self.environment, **token},
+            kill_after_s=0.002 * 40 ** self.random.random() if is_killed else None,
+            agent=self.name,
+            **labels,
+        )
+
+    def observe_rows(self, current_as_of: float | None = None) -> None:
+        """The rows must include every push that was acknowledged before `current_as_of`."""
+        begin = self.recorder.get_time()
+        code, output = self.run_command("sql", render_observation(self.version))
+        if code == "ok":
+            row = output["rows"][0]
+            self.recorder.record_event(
+                "observation",
+                agent=self.name,
+                begin=begin,
+                current_as_of=current_as_of,
+                version=self.version,
+                errors={
+                    key: value for key, value in row.items() if key.endswith("_error") and value
+                },
+                **{key: parse_integers(row[key]) for key in ("operations", "notes", "cells")},
+            )
+
+    def finish_sync(self, begin: float, code: str, is_pull: bool = True) -> str:
+        if code == "ok" and is_pull:
+            self.observe_rows(begin)
+        elif code == "schema_version":
+            self.upgrade_time = self.upgrade_time or begin + self.random.choice([0, 2, 2, 2, 15])
+            if begin >= self.upgrade_time or self.is_finishing:
+                command = self.random.choice(
+                    [["migrate"], ["sync", "--migrate", "--on-conflict", self.side]]
+                )
+                self.run_command(*command, kill_rate=0.2)
+                self.upgrade_time = None
+            self.version = self.run_command("status")[1].get("schema_version", self.version)
+        elif code != "ok":
+            if code == "conflict":
+                self.run_command("merge", "--abort")
+            self.observe_rows()
+        return code
+
+    def sync_clone(self, verb: str = "sync", kill_rate: float = 0.08) -> str:
+        begin = self.recorder.get_time()
+        options = [] if verb == "push" else ["--on-conflict", self.side]
+        code, _ = self.run_command(verb, *options, kill_rate=kill_rate, delivers=verb != "pull")
+        return self.finish_sync(begin, code, verb != "push")
+
+    def write_rows(
+        self, *options: str, action: str = "commit", has_cell: bool = False, **labels: Any
+    ) -> int:
+        """Runs one operation, and returns its ID, or 0 if the command failed."""
+        operation, begin = next(operation_ids), self.recorder.get_time()
+        counter, delta = min(int(self.random.paretovariate(1)), 20), self.random.randint(1, 1000)
+        ledger: Json = {"id": operation, "counter": counter, "delta": delta, "payload": "NULL"}
+        event: Json = {
+            "operation": operation,
+            "created_at": f"'2026-01-01T00:00:{operation % 60:02}Z'",
+        }
+        statements = [f"UPDATE counters SET n = n + {delta} WHERE id = {counter}"]
+        if self.random.random() < 0.04:
+            ledger["payload"] = f"hex(randomblob({self.random.choice([2000, 20000, 100000])}))"
+        if action in ("claim", "script"):
+            statements.insert(0, "UPDATE tickets SET value = value + 1 WHERE id = 1")
+            ledger["ticket"] = "(SELECT value FROM tickets WHERE id = 1)"
+        if has_cell:
+            ledger |= {
+                "cell": counter,
+                "previous": f"(SELECT value FROM cells WHERE id = {counter})",
+            }
+        ledger |= {"doubled": 2 * delta} if self.version >= 3 else {}
+        event |= {"id": f"'e{operation}'"} if self.version < 2 else {}
+        event |= {"successor": operation + 1} if self.version >= 4 else {}
+        statements += ["UPDATE totals SET n = n + 1 WHERE id = 1"] if self.version >= 3 else []
+        for table, row in (("ledger", ledger), ("events", event)):
+            statements.append(
+                f"INSERT INTO {table} ({', '.join(row)}) VALUES ({', '.join(map(str, row.values()))})"
+            )
+        if has_cell:
+            statements.append(f"UPDATE cells SET value = {operation} WHERE id = {counter}")
+        if action != "uncommitted":
+            options += ("--commit", f"operation {operation}")
+        code, output = self.run_command(
+            "sql",
+            ";".join(statements),
+            "--schema-version",
+            str(self.version),
+            *options,
+            kill_rate=0.08,
+            operation=operation,
+            action=action,
+            cell=counter if has_cell else None,
+            **labels,
+        )
+        self.finish_sync(begin, code, "--sync" in options)
+        if code == "ok" and action == "commit" and not has_cell:
+            self.revertible_commits.append((operation, output["commit"]))
+        return operation if code == "ok" else 0
+
+    def reset_commit(self) -> None:
+        """Resets a commit whose push was interrupted, perhaps by a power loss."""
+        with self.host.run_step():
+            if self.sync_clone() != "ok" or not (operation := self.write_rows(action="reset")):
+                return
+            self.run_command("push", kill_rate=0.8, delivers=True)
+        time.sleep(self.random.choice([0, 0, 2]))
+        with self.host.run_step():
+            if self.random.random() < 0.4:
+                self.run_command("reset", "--hard", "HEAD~1", resets=operation)
+                return
+            self.run_command("reset", "HEAD~1")
+        self.finish_uncommitted_changes()
+
+    def finish_uncommitted_changes(self) -> None:
+        while True:
+            with self.host.run_step():
+                if self.run_command("commit", "-m", "uncommitted changes")[0] == "ok":
+                    return
+                self.sync_clone()
+            time.sleep(0.3)
+
+    def merge_branch(self) -> None:
+        with self.host.run_step():
+            branch = f"topic{next(operation_ids)}"
+            if self.sync_clone() != "ok":
+                return
+            if self.run_command("switch", "-c", branch)[0] == "ok":
+                self.write_rows(action="branch")
+                self.run_command("sync", kill_rate=0.3)
+        for arguments in (["switch", "main"], ["merge", branch, "--on-conflict", self.side]):
+            for _ in range(100):
+                with self.host.run_step():
+                    if self.run_command(*arguments)[0] in ("ok", "not_found"):
+                        break
+                time.sleep(0.3)
+        with self.host.run_step():
+            self.run_command("branch", "-D", branch)
+
+    def copy_clone(self) -> None:
+        """Syncs a copy beside the original, and continues with one of them."""
+        self.write_rows()
+        copy = f"{self.host.name}/copy-{next(operation_ids)}"
+        if run_shell(f"cp -a {self.directory} {copy} && sync -f {copy} && echo ok", check=False):
+            arguments = ("sync", "--on-conflict", self.side)
+            thread = threading.Thread(
+                target=self.run_command, args=arguments, kwargs={"directory": copy}
+            )
+            thread.start()
+            self.sync_clone()
+            thread.join()
+        run_shell(f"rm -rf {copy}", check=False)
+
+    def restore_clone(self) -> None:
+        """Puts back files of the clone that hold a commit as unsent, after the remote has accepted it."""
+        if self.sync_clone() != "ok" or not self.host.fault_lock.acquire(blocking=False):
+            return
+        backup, has_cell = f"{self.name}-backup", self.random.random() < 0.5
+        if self.write_rows(has_cell=has_cell) and run_shell(
+            f"cp -a {self.directory} {backup} && echo ok", check=False
+        ):
+            self.write_rows(has_cell=True)
+            if self.sync_clone() == "ok":
+                self.run_command(self.random.choice(["gc", "status"]))
+                removal = self.random.choice(["true", f"rm -r {self.directory}/.anabranch"])
+                run_shell(f"{removal}; cp -a {backup}/. {self.directory}; sync -f {self.directory}")
+                self.recorder.record_event("restore", agent=self.name)
+                self.revertible_commits.clear()
+                if self.random.random() < 0.5:
+                    self.run_command("reset", "HEAD~1")
+        run_shell(f"rm -rf {backup}")
+        self.host.fault_lock.release()
+
+    def move_clone(self) -> None:
+        target = f"{self.host.name}/{self.name}-{next(operation_ids)}"
+        run_shell(f"mv {self.directory} {target} && sync -f {target}", check=False)
+
+    def run_step(self) -> None:
+        weights = {
+            "commit": 14, "sync": 16, "commit_sync": 20, "claim": 6, "script": 5, "push": 4, "pull": 5,
+            "revert": 2, "reset": 5, "branch": 1.5, "uncommitted": 3, "note": 2, "copy": 1.5, "move": 0.7,
+            "parallel": 3, "unauthorized": 2, "gc": 0.7, "verify": 0.7, "absence": 0.5, "restore": 3,
+        }  # fmt: skip
+        action = self.random.choices(list(weights), list(weights.values()))[0]
+        if action == "reset":
+            self.reset_commit()
+        elif action == "branch":
+            self.merge_branch()
+        elif action == "absence":
+            time.sleep(self.random.uniform(3, 10))
+        else:
+            with self.host.run_step():
+                self.run_action(action)
+            if action in ("uncommitted", "restore"):
+                self.finish_uncommitted_changes()
+
+    def run_action(self, action: str) -> None:
+        has_cell = self.random.random() < 0.6
+        if action == "commit":
+            self.write_rows(has_cell=has_cell)
+        elif action in ("sync", "push", "pull"):
+            self.sync_clone(action)
+        elif action == "commit_sync":
+            self.write_rows("--sync", "--on-conflict", self.side, has_cell=has_cell, delivers=True)
+        elif action in ("claim", "script") and self.sync_clone() == "ok":
+            self.write_rows(
+                "--push" if action == "claim" else "--on-remote",
+                "--expect-rows",
+                "1",
+                action=action,
+            )
+        elif action == "revert" and self.revertible_commits:
+            operation, commit = self.revertible_commits.pop()
+            self.run_command("revert", commit, reverts=operation)
+        elif action == "uncommitted":
+            self.write_rows(action=action)
+            self.sync_clone("pull")
+        elif action == "note":
+            note = next(operation_ids)
+            self.run_command("sql", f"INSERT INTO notes VALUES ({note})", note=note)
+        elif action == "copy":
+            self.copy_clone()
+        elif action == "restore":
+            self.restore_clone()
+        elif action == "move":
+            self.move_clone()
+        elif action == "parallel":
+            threads = [
+                threading.Thread(target=self.run_command, args=(verb, "--on-conflict", self.side))
+                for verb in ("sync", "pull")
+            ]
+            for thread in threads:
+                thread.start()
+            self.write_rows(has_cell=has_cell)
+            for thread in threads:
+                thread.join()
+        elif action == "unauthorized" and self.sync_clone() == "ok" and self.write_rows():
+            self.run_command("sync", is_unauthorized=True)
+        elif action in ("gc", "verify"):
+            self.run_command(action)

@@ -99,7 +99,7 @@ The disk grants a quota every 100 ms, and for reads and writes separately. Once 
 In the simulation in `rate_control.rs`, transfers get 83% of the quota, and a sync would wait more than 5 ms during 0.35% of the time. A disk that stalls for half a
 second in every 20 keeps 82% of its throughput. Three other sources of bursts had to join the limit:
 
-- A checkpoint's `fdatasync` wrote the segment's whole index, up to 32 MB, at once. A throttled thread now sends the dirty pages in parts first.
+- A checkpoint's `fdatasync` wrote the segment's whole index, up to 8 MB, at once. A throttled thread now sends the dirty pages in parts first.
 - The collector and the compaction read scattered chunks. With the 256 KiB windows of bulk threads they would read the whole store, so they read only the
   chunk, and each request counts as 48 KiB.
 - The collector's fixed rates were 100 and 200 MiB/s. Both are now 90.
@@ -117,5 +117,5 @@ Counted with `strace` for 5 million events on four threads, in MiB:
 | Segment indexes, at 32 checkpoints a stage | 83 and more through mappings | once |
 
 The writes are 1.9 times the roofline of 1,036 MiB, and the spills are almost all of the excess. They cannot stay in memory, since 50 million events spill 9 GB and
-a checkpoint needs them on disk. Checkpoints now come 16 times a stage, which halves the rewriting of segment indexes. By arithmetic that is 1 GB of 22 at full size; it
+a checkpoint needs them on disk. Checkpoints now come 16 times a stage, which halves the rewriting of segment indexes. By arithmetic that is 0.3 GB of 22 at full size; it
 was not measured apart. The profile is still flat: LZ4 16%, copying 11%, SHA-256 8%.

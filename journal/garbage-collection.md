@@ -85,3 +85,14 @@ At 100 times the rate, on 8 cores with 32 GiB, the p99 was four times as high in
 tenants of the host, but a second run did the same. Its disk served about 1,000 reads in each of the early tenths, and then 120,000,
 420,000, 880,000, 1.5 million and 2 million: the five stores no longer fitted in the page cache beside the nodes and the driver. With
 125 GiB the p99 of the last four tenths was 66, 62, 66 and 69 ms.
+
+## A download during a collection
+
+A host with 60 million rows, 555 commits a second and a throttled disk stalled for 25 s, and its daemon wrote 14 GB of garbage. During a collection, `contains_chunk`
+writes a chunk of a sealed segment again. A copy of a tree difference asked it about every child of every changed node, before it had read the complete roots
+to that depth. A download that replaced one leaf in each parent therefore read and rewrote nearly the whole tree. The copy now expands the complete roots by one level
+before each level's lookups. In `copy_during_a_garbage_collection_writes_only_the_difference`, it wrote 6.2 MB before and writes under 1 MiB now.
+
+The timing suggests that this collection was due by the count of segments, of which each compaction adds two, when only a fifth of the store was garbage. That count now grows with
+the store. Its marking took 161 s of CPU time, and I suspect the probe of every segment for each of 3 million chunks. Trying only the previous chunk's segment would
+be unsafe: a slot has a tag of 20 bits, so a false match would leave the real copy unmarked.

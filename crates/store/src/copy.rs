@@ -5,6 +5,9 @@
 //! knows to be complete. Those roots are expanded breadth-first, around the subtrees that both
 //! sides share, with a budget proportional to the work on the source side. The cost therefore
 //! follows the difference between the two graphs.
+//!
+//! That expansion precedes the lookups of each level. A lookup reads a present chunk, and during a
+//! garbage collection also writes it again, and most children of a changed node are unchanged.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
@@ -171,6 +174,7 @@ impl Traversal<'_> {
             if self.pending.is_empty() || self.unresolved.len() >= MAX_UNRESOLVED_HASHES {
                 self.resolve_present_chunks()?;
             }
+            self.prune_pending_chunks();
             self.copy_next_group()?;
             if self.report.copied_bytes - synced_bytes >= SYNC_INTERVAL_BYTES {
                 self.writer.sync()?;
@@ -181,6 +185,47 @@ impl Traversal<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Expands the complete roots by one level, and drops the pending chunks that this reaches.
+    fn prune_pending_chunks(&mut self) {
+        if self.complete_frontier.is_empty() || self.complete.len() >= MAX_REMEMBERED_HASHES {
+            return;
+        }
+        let (mut unproven, mut level_length) = (HashSet::new(), self.complete_frontier.len());
+        for hash in &self.pending {
+            match self.complete.contains(hash) {
+                true => self.shared.insert(*hash),
+                false => unproven.insert(*hash),
+            };
+        }
+        while level_length > 0 && !unproven.is_empty() && self.read_budget > 0 {
+            level_length -= 1;
+            self.expand_complete_chunk(&mut unproven);
+        }
+        self.pending.retain(|hash| unproven.contains(hash));
+    }
+
+    /// Reads the next chunk of `complete_frontier`, and removes its references from `unproven`.
+    fn expand_complete_chunk(&mut self, unproven: &mut HashSet<ChunkHash>) {
+        let Some(hash) = self.complete_frontier.pop_front() else { return };
+        if self.shared.contains(&hash) || self.complete.len() >= MAX_REMEMBERED_HASHES {
+            return;
+        }
+        self.read_budget -= 1;
+        // A chunk that cannot be read proves nothing, which only costs time.
+        let Ok(chunk) = self.destination.get_chunk(&hash) else { return };
+        self.report.read_chunk_count += 1;
+        for reference in chunk.references() {
+            let is_needed = unproven.remove(reference);
+            // Most chunks are needed only once, so they leave room for those that are still unmatched.
+            if is_needed && self.complete.len() < MAX_REMEMBERED_HASHES / 2 {
+                self.complete.insert(*reference);
+                self.shared.insert(*reference);
+            } else if !is_needed && self.complete.insert(*reference) {
+                self.complete_frontier.push_back(*reference);
+            }
+        }
     }
 
     fn copy_next_group(&mut self) -> Result<()> {
@@ -282,23 +327,8 @@ impl Traversal<'_> {
     fn resolve_present_chunks(&mut self) -> Result<()> {
         let hashes = std::mem::take(&mut self.unresolved);
         let mut unproven: HashSet<_> = hashes.iter().copied().collect();
-        while !unproven.is_empty() && self.read_budget > 0 {
-            let Some(hash) = self.complete_frontier.pop_front() else { break };
-            if self.shared.contains(&hash) || self.complete.len() >= MAX_REMEMBERED_HASHES {
-                continue;
-            }
-            self.read_budget -= 1;
-            // A chunk that cannot be read proves nothing, which only costs time.
-            let Ok(chunk) = self.destination.get_chunk(&hash) else { continue };
-            self.report.read_chunk_count += 1;
-            for reference in chunk.references() {
-                let is_new = self.complete.insert(*reference);
-                if unproven.remove(reference) {
-                    self.shared.insert(*reference);
-                } else if is_new {
-                    self.complete_frontier.push_back(*reference);
-                }
-            }
+        while !unproven.is_empty() && self.read_budget > 0 && !self.complete_frontier.is_empty() {
+            self.expand_complete_chunk(&mut unproven);
         }
         for hash in hashes.into_iter().filter(|hash| unproven.remove(hash)) {
             let chunk = self.destination.get_chunk(&hash)?;

@@ -36,6 +36,37 @@ fn cost_follows_the_difference() {
 }
 
 #[test]
+fn copy_during_a_garbage_collection_writes_only_the_difference() {
+    let (source, destination) = (MemoryStore::new(), create_store(&SimulatedFileSystem::new(0)));
+    let mut leaves = create_leaves(0..4096, 2000);
+    let trees = [leaves.clone(), create_leaves(10_000..10_500, 100)];
+    let object = Chunk::new(&trees.map(|leaves| put_tree(&destination, leaves)), b"");
+    destination.put_chunks(std::slice::from_ref(&object)).unwrap();
+    destination.write_reference("head", &object.hash()).unwrap();
+    for index in (0..leaves.len()).step_by(FANOUT) {
+        leaves[index] = create_leaf((1 << 20) + index as u64, 8);
+    }
+    let root = put_tree(&source, leaves.clone());
+    let growth = std::sync::OnceLock::new();
+    let copy = || {
+        growth.get_or_init(|| {
+            let get_size = || destination.get_usage().unwrap().total_bytes;
+            let options = CopyOptions { complete_roots: &[object.hash()], ..Default::default() };
+            let old_size = get_size();
+            copy_missing_chunks(&source, &destination, &[root], &options).unwrap();
+            get_size() - old_size
+        });
+        Ok(vec![root])
+    };
+    destination
+        .collect_garbage(&GcOptions { extra_roots: Some(&copy), ..Default::default() })
+        .unwrap();
+    // The unchanged leaves take about 5 MB.
+    assert!(growth.get().is_some_and(|&bytes| bytes < 1 << 20), "{growth:?}");
+    assert_eq!(read_leaves(&destination, &root).unwrap(), leaves);
+}
+
+#[test]
 fn interrupted_copy_resumes_after_power_loss() {
     let source = MemoryStore::new();
     let leaves = create_leaves(0..3000, 8);

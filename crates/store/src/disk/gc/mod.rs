@@ -28,6 +28,8 @@ use crate::{BulkPriority, ChunkHash, ChunkStore, IoResultExt, Lock, LockMode, Re
 const MIN_GARBAGE_BYTES: u64 = 4 << 20;
 /// The number of new segments that makes a collection due, since each costs lookups a probe.
 const MAX_NEW_SEGMENTS: u64 = 32;
+/// A large store may instead gain a segment for each of this many bytes, since marking it takes minutes.
+const BYTES_PER_NEW_SEGMENT: u64 = 160 << 20;
 
 /// The polled lock of [`DiskStore::run_live_write`].
 const LIVE_WRITE_LOCK: &str = "live-write";
@@ -157,9 +159,11 @@ impl DiskStore {
             let available = self.shared.file_system.get_free_bytes(self.directory());
             available.is_some_and(|byte_count| growth > byte_count / AVAILABLE_SPACE_DIVISOR)
         };
+        let max_new_segments =
+            MAX_NEW_SEGMENTS.max(threshold.base_byte_count / BYTES_PER_NEW_SEGMENT);
         let is_due = usage.total_bytes > threshold.byte_count.saturating_add(MIN_GARBAGE_BYTES)
             || usage.segment_count as u64
-                > threshold.segment_count.saturating_add(MAX_NEW_SEGMENTS)
+                > threshold.segment_count.saturating_add(max_new_segments)
             || growth > MIN_GARBAGE_BYTES.max(usage.total_bytes / MIN_GROWTH_DIVISOR)
                 && is_short_of_space();
         Ok(is_due

@@ -66,10 +66,7 @@ impl EntryCache {
     ) -> Result<Vec<EntryBlock>> {
         let (mut blocks, mut byte_count) = (Vec::new(), 0);
         while first <= last && byte_count < MAX_PAGE_BYTES {
-            let length = select_block_length(first, last);
-            let end = first + length - 1;
-            let cache =
-                if length == BLOCK_LENGTHS[0] { &self.long_blocks } else { &self.short_blocks };
+            let (end, cache) = self.select_block(first, last);
             let read = || read_block(nodes, log, first, end);
             let block = cache.get_or_insert_with(&(log.id, first, end), read)?;
             if block.get_entry_count() == 0 {
@@ -82,6 +79,25 @@ impl EntryCache {
             blocks.push(block);
         }
         Ok(blocks)
+    }
+
+    /// Returns whether [`Self::read_page`] has to compress at most `limit` entries.
+    pub fn is_mostly_cached(&self, log: &BranchLog, mut first: u64, last: u64, limit: u64) -> bool {
+        let mut uncached_count = 0;
+        while first <= last && uncached_count <= limit {
+            let (end, cache) = self.select_block(first, last);
+            uncached_count +=
+                (end + 1 - first) * u64::from(!cache.contains_key(&(log.id, first, end)));
+            first = end + 1;
+        }
+        uncached_count <= limit
+    }
+
+    /// Returns the last index and the cache of the block that starts at index `first`.
+    fn select_block(&self, first: u64, last: u64) -> (u64, &BlockCache) {
+        let length = select_block_length(first, last);
+        let cache = if length == BLOCK_LENGTHS[0] { &self.long_blocks } else { &self.short_blocks };
+        (first + length - 1, cache)
     }
 }
 

@@ -29,6 +29,10 @@ use crate::task::run_blocking;
 const CHUNK_PAGE_BYTES: usize = 4 << 20;
 /// A request for fewer chunks takes less time than a sync.
 const MIN_DOWNLOAD_CHUNK_COUNT: usize = 64;
+/// A thread that serves connections compresses at most this many entries for a pull, and reads only
+/// entries this close to the end of the log, which is in memory.
+const MAX_INLINE_ENTRY_COUNT: u64 = 4;
+const MAX_INLINE_DISTANCE: u64 = 1024;
 /// The length of SQL text at which a page of migrations ends.
 const MIGRATION_PAGE_BYTES: usize = 4 << 20;
 /// Replaying one commit costs about as much as copying the chunks of this many rows.
@@ -109,15 +113,21 @@ impl PageReader {
         run_blocking(&self.storage, read).await
     }
 
+    /// Returns whether [`Self::pull_entries`] is short enough for a thread that serves connections.
+    pub(super) fn is_pull_cheap(&self, log: &BranchLog, pull: &PullRequest) -> bool {
+        let (after, last) = (pull.after.index, get_last_index(&log.branch, pull));
+        log.branch.get_tip().index.saturating_sub(after) <= MAX_INLINE_DISTANCE
+            && (is_too_long(pull, last)
+                || self.entry_cache.is_mostly_cached(log, after + 1, last, MAX_INLINE_ENTRY_COUNT))
+    }
+
     /// Returns the first page of the entries that `pull` asks for.
     pub(super) fn pull_entries(&self, log: &BranchLog, pull: &PullRequest) -> Result<Pulled> {
         let (after, last_index) = (pull.after.index, get_last_index(&log.branch, pull));
         let is_tree_difference_cheaper = pull.accepts_tree_difference
             && last_index == log.branch.get_tip().index
             && self.is_tree_difference_cheaper(&log.branch, after)?;
-        let is_too_long =
-            pull.max_entry_count.is_some_and(|count| last_index.saturating_sub(after) > count);
-        let blocks = match is_tree_difference_cheaper || is_too_long {
+        let blocks = match is_tree_difference_cheaper || is_too_long(pull, last_index) {
             true => Vec::new(),
             false => {
                 self.entry_cache.read_page(self.storage.get_nodes(), log, after + 1, last_index)?
@@ -134,6 +144,10 @@ impl PageReader {
         let row_count = self.storage.history.get_head(branch)?.count_rows();
         Ok(commit_count > row_count / COPIED_ROWS_PER_COMMIT)
     }
+}
+
+fn is_too_long(pull: &PullRequest, last_index: u64) -> bool {
+    pull.max_entry_count.is_some_and(|count| last_index.saturating_sub(pull.after.index) > count)
 }
 
 /// Returns the index of the last entry that `pull` may receive.

@@ -34,9 +34,8 @@ use crate::task::run_blocking;
 
 /// How long a pull with `should_wait` waits for an entry.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A pull of at most this many entries is read on the thread that serves its connection, because
-/// the end of the log is in memory.
-const MAX_INLINE_ENTRY_COUNT: u64 = 4;
+/// A thread that serves connections looks up the resolutions of at most this many commits.
+const MAX_INLINE_COMMIT_COUNT: usize = 4;
 /// A reply lists at most this many rows that `ON DUPLICATE COLLAPSE` dropped.
 const MAX_DROPPED_ROW_COUNT: usize = 100;
 /// Each of these commits is sought in the whole log.
@@ -275,12 +274,11 @@ impl SyncHandler {
         push_status: Option<PushStatus>,
     ) -> Result<Bytes> {
         let (root, state) = self.lazy.pull_root(state, &scope.path, scope.root.take()).await?;
-        let tip = state.get_log(&scope.path)?.branch.get_tip();
-        let entry_count =
-            scope.pull.as_ref().map_or(0, |p| tip.index.saturating_sub(p.after.index));
+        let log = state.get_log(&scope.path)?;
+        let tip = log.branch.get_tip();
         self.metrics.pulls.add(u64::from(scope.pull.is_some()));
-        let is_cheap = entry_count <= MAX_INLINE_ENTRY_COUNT
-            && scope.resolvable_commits.len() as u64 <= MAX_INLINE_ENTRY_COUNT
+        let is_cheap = scope.pull.iter().all(|pull| self.pages.is_pull_cheap(log, pull))
+            && scope.resolvable_commits.len() <= MAX_INLINE_COMMIT_COUNT
             && scope.unreported_commits.is_empty()
             && scope.earlier_log.is_none();
         let create_reply = move |handler: &Self| {

@@ -19,6 +19,8 @@ use crate::time::{MILLISECOND, get_time, sleep_until};
 
 /// The least time between two requests of a store's long poll, as in the fetch daemon.
 const MIN_POLL_INTERVAL: u64 = 100 * MILLISECOND;
+/// The most entries in the reply to a clone's sync, as in the product.
+const MAX_REPLY_ENTRY_COUNT: u64 = 1000;
 
 /// A schema version with the hash of the migrations that lead to it.
 pub type ChainPosition = (SchemaVersion, ChainHash);
@@ -71,6 +73,8 @@ pub struct Clients<'a> {
     version: Mutex<ChainPosition>,
     /// The last entry that each store's long poll has received.
     store_tips: Vec<Mutex<EntryReference>>,
+    /// Held by the one clone of each store that fetches the entries which its reply has omitted.
+    fetch_locks: Vec<Mutex<()>>,
     is_finished: AtomicBool,
 }
 
@@ -84,7 +88,16 @@ impl<'a> Clients<'a> {
     ) -> Self {
         let version = Mutex::new((origin.get_version(), origin.get_chain_hash()));
         let store_tips = (0..store_count).map(|_| Mutex::new(origin.get_tip())).collect();
-        Self { endpoint, chunks, is_one_shot, version, store_tips, is_finished: false.into() }
+        let fetch_locks = (0..store_count).map(|_| Mutex::default()).collect();
+        Self {
+            endpoint,
+            chunks,
+            is_one_shot,
+            version,
+            store_tips,
+            fetch_locks,
+            is_finished: false.into(),
+        }
     }
 
     /// Sends the pushes of one connection. Fails unless each is accepted.
@@ -149,19 +162,41 @@ impl<'a> Clients<'a> {
         }
     }
 
-    /// Sends `request` with a pull for `store_index`, which waits if no clone sends it.
+    /// Sends `request` with a pull for `store_index`, and returns once that store has the entries.
     fn send_request(
         &self,
         client: &RemoteClient,
         request: SyncRequest,
         store_index: Option<usize>,
     ) -> Result<SyncReply, RemoteError> {
-        let (tip, should_wait) =
-            (store_index.map(|it| &self.store_tips[it]), request.clone.is_none());
         let pull =
-            tip.map(|tip| PullRequest { after: *tip.lock(), should_wait, ..Default::default() });
+            PullRequest { max_entry_count: Some(MAX_REPLY_ENTRY_COUNT), ..Default::default() };
+        let reply = self.send_pull(client, request, store_index, pull)?;
+        if let Some(index) = store_index {
+            let is_behind = || self.store_tips[index].lock().index < reply.tip.index;
+            let _lock = is_behind().then(|| self.fetch_locks[index].lock());
+            if is_behind() {
+                self.send_pull(client, SyncRequest::default(), store_index, Default::default())?;
+            }
+        }
+        Ok(reply)
+    }
+
+    /// Sends `request` with `pull`, from the last entry of `store_index`.
+    fn send_pull(
+        &self,
+        client: &RemoteClient,
+        request: SyncRequest,
+        store_index: Option<usize>,
+        pull: PullRequest,
+    ) -> Result<SyncReply, RemoteError> {
+        let tip = store_index.map(|it| &self.store_tips[it]);
+        let pull = tip.map(|tip| PullRequest { after: *tip.lock(), ..pull });
         let reply = client.sync(DEFAULT_BRANCH, SyncRequest { pull, ..request }, self.chunks)?;
-        if let Some(mut tip) = tip.map(Mutex::lock).filter(|tip| tip.index < reply.tip.index) {
+        let has_entries = reply.pulled.as_ref().is_some_and(|pulled| !pulled.blocks.is_empty());
+        if let Some(mut tip) = tip.map(Mutex::lock).filter(|tip| tip.index < reply.tip.index)
+            && has_entries
+        {
             *tip = reply.tip;
         }
         let (mut known, version) = (self.version.lock(), SchemaVersion(reply.chain.len() as u32));
@@ -179,7 +214,8 @@ impl<'a> Clients<'a> {
     pub fn run_long_poll(&self, store_index: usize) -> Result<()> {
         let client = self.endpoint.create_client(None)?;
         while !self.is_finished.load(Ordering::Relaxed) {
-            match self.send_request(&client, SyncRequest::default(), Some(store_index)) {
+            let pull = PullRequest { should_wait: true, ..Default::default() };
+            match self.send_pull(&client, SyncRequest::default(), Some(store_index), pull) {
                 Err(error) if error.get_code() == ErrorCode::Unavailable => {}
                 result => drop(result.context("a long poll failed")?),
             }

@@ -38,6 +38,7 @@ mod machine;
 mod metrics;
 mod monitoring;
 mod node;
+mod pacing;
 mod peer;
 mod peer_service;
 mod pipeline;

@@ -65,6 +65,7 @@ impl RunningNode {
             ..ServiceLimits::default()
         };
         let service = components.create_client_service(&config);
+        tokio::spawn(Arc::clone(service.get_pacer()).measure_lag());
         components.relay_target.set_service(service.clone());
         #[cfg(feature = "injected-faults")]
         let service = crate::injected_fault::FaultyService {

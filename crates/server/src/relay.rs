@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_base::Record;
 use anabranch_protocol::{Failure, TokenHash};
@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
 use crate::peer::PeerRequest;
-use crate::response::decode_response;
+use crate::response::{decode_response, encode_failure};
 use crate::service::ClientService;
 
 /// The call also ends as soon as the leader falls silent.
@@ -27,7 +27,9 @@ const MAX_RELAYED_REQUEST_COUNT: usize = 128;
 const COUNT_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RELAYED_PUSH_COUNT: u64 = 3;
 const RELAYED_PUSH_FACTOR: u64 = 2;
+/// It does not if it has handed over, or was lagging, within this time.
 const MIN_TRANSFER_INTERVAL: Duration = Duration::from_secs(10);
+const BUSY_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Returns the leader's encoded response to the encoded `request`, or a redirect if the leader is no
 /// longer the one at `leader_address`.
@@ -75,6 +77,10 @@ impl RelayTarget {
         self.service.get_or_init(|| (Handle::current(), Arc::new(service)));
     }
 
+    fn was_lagging(&self, period: Duration) -> bool {
+        self.service.get().is_some_and(|(_, service)| service.get_pacer().was_lagging(period))
+    }
+
     /// Blocks until the response to the node at `source` is ready.
     pub fn handle_request(
         &self,
@@ -83,12 +89,9 @@ impl RelayTarget {
         source: String,
     ) -> Result<Bytes> {
         *self.last_relay_address.lock() = Some(source);
-        let (Some((runtime, service)), Ok(_permit)) =
-            (self.service.get(), self.permits.try_acquire())
-        else {
-            return Err(ServerError::create_unavailable(
-                "the leader takes no further relayed request",
-            ));
+        let target = self.service.get().filter(|_| !self.was_lagging(COUNT_INTERVAL));
+        let (Some((runtime, service)), Ok(_permit)) = (target, self.permits.try_acquire()) else {
+            return Ok(encode_failure(&Failure::Busy { retry_delay: BUSY_RETRY_DELAY }));
         };
         let (service, (sender, receiver)) = (Arc::clone(service), mpsc::channel());
         runtime.spawn(async move { sender.send(service.handle_request(&token, request).await) });
@@ -98,7 +101,9 @@ impl RelayTarget {
 
 /// Hands the leadership to the node through which most pushes arrive, since their clients cannot reach
 /// this one. The clients that then need a relay are a minority, so the leadership does not move back.
+/// An overloaded leader looks unreachable too, and its successor would be no better off.
 pub(crate) async fn follow_relayed_pushes(cluster: Arc<ClusterHandle>, target: Arc<RelayTarget>) {
+    let mut earliest_transfer_time = Instant::now();
     loop {
         tokio::time::sleep(COUNT_INTERVAL).await;
         let [direct_count, relayed_count] = [&target.direct_push_count, &target.relayed_push_count]
@@ -106,11 +111,13 @@ pub(crate) async fn follow_relayed_pushes(cluster: Arc<ClusterHandle>, target: A
         let relay_address = target.last_relay_address.lock().take();
         if relayed_count >= MIN_RELAYED_PUSH_COUNT
             && relayed_count > RELAYED_PUSH_FACTOR * direct_count
+            && Instant::now() >= earliest_transfer_time
+            && !target.was_lagging(MIN_TRANSFER_INTERVAL)
             && let (Ok(node), Some(address)) = (cluster.get_node(), relay_address)
         {
             tracing::warn!(direct_count, relayed_count, address, "most pushes arrive by relay");
             node.transfer_leadership_to(&address).await;
-            tokio::time::sleep(MIN_TRANSFER_INTERVAL).await;
+            earliest_transfer_time = Instant::now() + MIN_TRANSFER_INTERVAL;
         }
     }
 }

@@ -13,6 +13,7 @@ use rustls::{ClientConnection, StreamOwned};
 use crate::frame::{
     BUFFER_LENGTH, FrameKind, HEADER_LENGTH, Header, MAX_RESERVED_LENGTH, Preamble, encode_header,
 };
+use crate::handshake::{QUEUE_NOTICE, QUEUE_PROTOCOL, QUEUE_TIMEOUT};
 use crate::options::{check_distinct_endpoints, parse_host};
 use crate::tls::parse_server_name;
 use crate::{Channel, ConnectOptions, TransportError};
@@ -37,13 +38,17 @@ impl BlockingConnection {
         let limits =
             TimeLimits { deadline: Some(deadline), silence_timeout: options.silence_timeout };
         let stream = record_wait(WaitCause::Remote, || connect_socket(address, options, limits))?;
-        let mut socket = Socket { stream, limits };
+        let mut socket = Socket { stream, limits, may_be_queued: options.tls.is_some() };
         let preamble = Preamble { channel: Channel::Client, uses_tls: options.tls.is_some() };
         let mut unsent_handshake = Vec::new();
         let stream = if let Some(tls) = &options.tls {
             socket.write_all(&preamble.encode()).map_err(|error| limits.classify_error(error))?;
-            let session = ClientConnection::new(tls.0.clone(), parse_server_name(address)?)
-                .map_err(TransportError::Tls)?;
+            let session = ClientConnection::new_with_alpn(
+                tls.0.clone(),
+                parse_server_name(address)?,
+                vec![QUEUE_PROTOCOL.to_vec()],
+            )
+            .map_err(TransportError::Tls)?;
             Stream::Tls(Box::new(StreamOwned::new(session, socket)))
         } else {
             unsent_handshake.extend(preamble.encode());
@@ -197,12 +202,30 @@ impl TimeLimits {
 struct Socket {
     stream: TcpStream,
     limits: TimeLimits,
+    /// Whether the next byte may be a [`QUEUE_NOTICE`].
+    may_be_queued: bool,
 }
 
 impl Read for Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.stream.set_read_timeout(Some(self.limits.get_timeout()?))?;
-        self.stream.read(buffer)
+        let length = self.stream.read(buffer)?;
+        if !std::mem::take(&mut self.may_be_queued)
+            || !buffer[..length].starts_with(&[QUEUE_NOTICE])
+        {
+            return Ok(length);
+        }
+        if length > 1 {
+            buffer.copy_within(1..length, 0);
+            return Ok(length - 1);
+        }
+        let silence_timeout = self.limits.silence_timeout.max(QUEUE_TIMEOUT);
+        let limits = TimeLimits { silence_timeout, ..self.limits };
+        self.stream.set_read_timeout(Some(limits.get_timeout()?))?;
+        self.stream.read(buffer).map_err(|error| match limits.classify_error(error) {
+            TransportError::Silent(_) => io::Error::other(TransportError::Queued),
+            error => io::Error::other(error),
+        })
     }
 }
 

@@ -38,6 +38,9 @@ pub enum TransportError {
     /// The peer neither sent nor accepted a byte for the given time.
     #[error("the peer did not respond for {0:?}")]
     Silent(Duration),
+    /// The server has queued the TLS handshake, and did not get to it in time. No request was sent.
+    #[error("the node is overloaded with new connections")]
+    Queued,
     /// The peer closed the connection without a reason.
     #[error("the connection was closed")]
     Closed,
@@ -85,9 +88,11 @@ impl TransportError {
     pub fn get_code(&self) -> ErrorCode {
         match self {
             Self::Refused(refusal) => refusal.code,
-            Self::DeadlineExceeded | Self::Silent(_) | Self::Closed | Self::Io(_) => {
-                ErrorCode::Unavailable
-            }
+            Self::DeadlineExceeded
+            | Self::Silent(_)
+            | Self::Queued
+            | Self::Closed
+            | Self::Io(_) => ErrorCode::Unavailable,
             Self::Bind { .. } => ErrorCode::Io,
             Self::InvalidAddress(_) | Self::TlsRequired(_) | Self::InvalidTlsConfiguration(_) => {
                 ErrorCode::Usage
@@ -112,6 +117,9 @@ impl From<DecodeError> for TransportError {
 
 impl From<io::Error> for TransportError {
     fn from(error: io::Error) -> Self {
+        if let Some(cause) = error.get_ref().and_then(|cause| cause.downcast_ref::<Self>()) {
+            return cause.clone();
+        }
         match error.get_ref().and_then(|cause| cause.downcast_ref::<rustls::Error>()) {
             Some(cause) => Self::Tls(cause.clone()),
             None if error.kind() == io::ErrorKind::UnexpectedEof => Self::Closed,

@@ -1,33 +1,59 @@
 //! Admits the TLS handshakes of a server, whose signatures cost more than most calls.
 //!
-//! After an outage, more clients connect than a server can greet before they time out and connect
-//! again. It recovers only if it spends nothing on those that have left or are about to leave.
+//! After an outage or under overload, more clients connect than a server can greet. If their handshakes
+//! delayed the established connections, those would time out and connect again too. So the threads that
+//! serve connections compute handshakes only within a budget. The others wait for separate threads, and
+//! their clients are told to wait instead of connecting again. See `journal/overload.md`.
 
-use std::pin::pin;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::net::RecvFlags;
 use rustls::server::Acceptor;
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::oneshot;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::frame_io::{FrameReader, FrameWriter, run_step, split_stream};
 use crate::{ServerTls, TransportError};
 
-/// Lets handshakes compute on at most half of a runtime's threads, so that the others serve the
-/// established connections. The newest goes first, because its client waits longest for the answer.
+/// A client that offers this ALPN protocol accepts [`QUEUE_NOTICE`] before the server's hello.
+pub(crate) const QUEUE_PROTOCOL: &[u8] = b"anabranch-queue";
+/// Says that the handshake is queued. No TLS record starts with this byte.
+pub(crate) const QUEUE_NOTICE: u8 = 0xff;
+/// How long a client waits after the notice.
+pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Handshakes take at most the reciprocal of this as their share of one thread that serves connections.
+const DUTY_CYCLE_DIVISOR: u32 = 20;
+/// The period over which that share is averaged.
+const BUDGET_PERIOD: Duration = Duration::from_millis(200);
+
 pub(crate) struct HandshakeQueue {
-    permits: Semaphore,
-    released: Notify,
+    /// The time at which the budget is full again.
+    refill_time: Mutex<Instant>,
+    backlog: Arc<Mutex<Backlog>>,
+    max_thread_count: usize,
+}
+
+#[derive(Default)]
+struct Backlog {
+    /// The newest goes first, because its client waits longest for the answer.
+    jobs: Vec<Box<dyn FnOnce() + Send>>,
+    thread_count: usize,
 }
 
 impl HandshakeQueue {
-    /// Returns a queue for the current runtime.
+    /// Returns a queue with half as many threads as the current runtime.
     pub fn new() -> Self {
         let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
-        Self { permits: Semaphore::new((worker_count / 2).max(1)), released: Notify::new() }
+        Self {
+            refill_time: Mutex::new(Instant::now()),
+            backlog: Arc::default(),
+            max_thread_count: (worker_count / 2).max(1),
+        }
     }
 
     /// Completes the TLS handshake, if `tls` is given.
@@ -46,25 +72,50 @@ impl HandshakeQueue {
         stream: TcpStream,
         tls: ServerTls,
     ) -> Result<TlsStream<TcpStream>, TransportError> {
-        let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        let mut start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        if is_closed(&start.io) {
+            return Err(TransportError::Closed);
+        }
         // `into_stream` computes the key exchange and the signature before it returns.
-        let answer_hello = || (!is_closed(&start.io)).then(|| start.into_stream(tls.0));
-        Ok(self.run_with_permit(answer_hello).await.ok_or(TransportError::Closed)?.await?)
+        let start_time = Instant::now();
+        if *self.refill_time.lock() <= start_time + BUDGET_PERIOD {
+            let accept = start.into_stream(tls.0);
+            self.charge_budget(start_time);
+            return Ok(accept.await?);
+        }
+        if start.client_hello().alpn().is_some_and(|mut it| it.any(|it| it == QUEUE_PROTOCOL)) {
+            start.io.write_all(&[QUEUE_NOTICE]).await?;
+        }
+        let accept =
+            self.queue_job(|| (!is_closed(&start.io)).then(|| start.into_stream(tls.0)))?;
+        Ok(accept.await.ok().flatten().ok_or(TransportError::Closed)?.await?)
     }
 
-    async fn run_with_permit<T>(&self, compute: impl FnOnce() -> T) -> T {
-        let permit = loop {
-            let mut released = pin!(self.released.notified());
-            released.as_mut().enable();
-            match self.permits.try_acquire() {
-                Ok(permit) => break permit,
-                Err(_) => released.await,
-            }
-        };
-        let value = compute();
-        drop(permit);
-        self.released.notify_last();
-        value
+    fn charge_budget(&self, start_time: Instant) {
+        let cost = (start_time.elapsed() * DUTY_CYCLE_DIVISOR).min(BUDGET_PERIOD);
+        let mut refill_time = self.refill_time.lock();
+        *refill_time = start_time.max(*refill_time) + cost;
+    }
+
+    fn queue_job<T: Send + 'static>(
+        &self,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> std::io::Result<oneshot::Receiver<T>> {
+        let (sender, receiver) = oneshot::channel();
+        let mut backlog = self.backlog.lock();
+        backlog.jobs.push(Box::new(|| _ = (!sender.is_closed()).then(|| sender.send(compute()))));
+        if backlog.thread_count < self.max_thread_count {
+            let shared = Arc::clone(&self.backlog);
+            let take_job = move || {
+                let mut backlog = shared.lock();
+                backlog.thread_count -= usize::from(backlog.jobs.is_empty());
+                backlog.jobs.pop()
+            };
+            let run_jobs = || std::iter::from_fn(take_job).for_each(|job| job());
+            std::thread::Builder::new().name("handshake".into()).spawn(run_jobs)?;
+            backlog.thread_count += 1;
+        }
+        Ok(receiver)
     }
 }
 
@@ -78,25 +129,64 @@ fn is_closed(stream: &TcpStream) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
+
     use futures_util::future::join_all;
-    use parking_lot::Mutex;
 
     use super::*;
+    use crate::tests::create_tls;
+    use crate::{BlockingConnection, ConnectOptions};
 
-    #[test]
-    fn handshakes_leave_half_of_the_threads_free_and_the_newest_goes_first() {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).build();
-        runtime.unwrap().block_on(async {
-            let (queue, order) = (&HandshakeQueue::new(), &Mutex::new(Vec::new()));
-            let permits = queue.permits.try_acquire_many(2).unwrap();
-            let run = |index| queue.run_with_permit(move || order.lock().push(index));
-            let mut handshakes = pin!(join_all((0..4).map(run)));
-            assert!(futures_util::FutureExt::now_or_never(handshakes.as_mut()).is_none());
-            assert!(order.lock().is_empty());
-            drop(permits);
-            queue.released.notify_last();
-            handshakes.await;
-            assert_eq!(*order.lock(), [3, 2, 1, 0]);
-        });
+    /// Occupies the only thread of `queue` until the result is dropped.
+    fn block_thread(queue: &HandshakeQueue) -> mpsc::Sender<()> {
+        let ((release, released), (start, started)) = (mpsc::channel(), mpsc::channel());
+        let _result = queue.queue_job(move || start.send(()).map(|()| released.recv())).unwrap();
+        started.recv().unwrap();
+        release
+    }
+
+    #[tokio::test]
+    async fn newest_handshake_goes_first() {
+        let (queue, order) = (HandshakeQueue::new(), Arc::new(Mutex::new(Vec::new())));
+        let release = block_thread(&queue);
+        let queue_index = |index| {
+            let order = Arc::clone(&order);
+            queue.queue_job(move || order.lock().push(index)).unwrap()
+        };
+        let results = Vec::from_iter((0..4).map(queue_index));
+        drop(release);
+        join_all(results).await;
+        assert_eq!(*order.lock(), [3, 2, 1, 0]);
+    }
+
+    #[tokio::test]
+    async fn queued_client_is_told_to_wait_and_then_completes_its_handshake() {
+        let (queue, (client_tls, server_tls)) = (HandshakeQueue::new(), create_tls("127.0.0.1"));
+        *queue.refill_time.lock() += Duration::from_secs(3600);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, timeout) = (listener.local_addr().unwrap(), Duration::from_secs(60));
+        let options = ConnectOptions {
+            tls: Some(client_tls),
+            silence_timeout: QUEUE_TIMEOUT / 2,
+            ..ConnectOptions::new("secret")
+        };
+        let exchange = async || {
+            let (options, deadline) = (options.clone(), Instant::now() + timeout);
+            let call = tokio::task::spawn_blocking(move || {
+                BlockingConnection::connect(&address.to_string(), &options, deadline)?
+                    .call(b"", deadline)
+            });
+            let mut stream = listener.accept().await.unwrap().0;
+            tokio::io::AsyncReadExt::read_u64(&mut stream).await.unwrap();
+            let accept = queue.accept_stream(stream, Some(server_tls.clone()), timeout);
+            tokio::select! {
+                result = call => Err(result.unwrap().unwrap_err()),
+                result = accept => Ok(result.unwrap().0.read_header(0).await.unwrap().length),
+            }
+        };
+        let release = block_thread(&queue);
+        assert!(matches!(exchange().await, Err(TransportError::Queued)));
+        drop(release);
+        assert_eq!(exchange().await.unwrap(), "secret".len());
     }
 }

@@ -123,7 +123,7 @@ fn get_deadline() -> Instant {
     Instant::now() + LONG_TIMEOUT
 }
 
-fn create_tls(host: &str) -> (ClientTls, ServerTls) {
+pub(crate) fn create_tls(host: &str) -> (ClientTls, ServerTls) {
     // Releases up to 0.2.0 generated such keys.
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
     let certificate = rcgen::CertificateParams::new([host.to_owned()]).unwrap().self_signed(&key);

@@ -35,6 +35,11 @@ const FAILOVER_DURATION: Duration = Duration::from_secs(1);
 const RETRY_DELAY_DIVISOR: u32 = 8;
 /// A silent node may take the time for which the call has been failing, divided by this.
 const SILENCE_TIMEOUT_DIVISOR: u32 = 4;
+/// An overloaded node is late, and a client that left it and came back would add to its work.
+const OVERLOAD_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// When a node is silent on one connection, the others stay open if they were used within this time.
+/// Older ones may have been dropped by an address translator.
+const MAX_TRUSTED_IDLE_TIME: Duration = Duration::from_secs(10);
 /// A longer push may be the reason why its connection broke, so the call does not send it to another node.
 const MAX_REPEATED_PUSH_LENGTH: usize = 16 << 20;
 /// How often concurrent changes of the same subject may overtake a call before it fails.
@@ -73,7 +78,8 @@ pub struct RemoteClient {
     connect_options: ConnectOptions,
     retry_timeout: Duration,
     router: Mutex<Router>,
-    idle_connections: Mutex<Vec<(String, BlockingConnection)>>,
+    /// Each with its node and the time of its last use.
+    idle_connections: Mutex<Vec<(String, BlockingConnection, Instant)>>,
     download_lease: Mutex<Option<LeaseId>>,
     request_count: AtomicU64,
     bytes_sent: AtomicU64,
@@ -231,7 +237,7 @@ impl RemoteClient {
         // A rejected connection ends the call only if no listed node answers.
         let mut untried_addresses = Vec::from_iter(self.url.get_addresses());
         let (mut rejection, mut has_answer) = (None, false);
-        let mut recently_failed_addresses = Vec::new();
+        let (mut recently_failed_addresses, mut requested_delay) = (Vec::new(), None);
         let error = loop {
             let relay = self.router.lock().find_relay(target);
             let (address, relayed) = match relay {
@@ -241,10 +247,11 @@ impl RemoteClient {
                 }
                 None => (self.router.lock().select_node(target), None),
             };
-            if recently_failed_addresses.contains(&address) {
+            if requested_delay.is_some() || recently_failed_addresses.contains(&address) {
                 recently_failed_addresses.clear();
                 let elapsed = first_failure_time.map_or(Duration::ZERO, |time| time.elapsed());
                 let delay = compute_retry_delay(elapsed).mul_f64(rand::random_range(0.5..1.5));
+                let delay = requested_delay.take().unwrap_or(delay);
                 let delay = delay.min(self.retry_timeout.saturating_sub(elapsed));
                 record_wait(WaitCause::Remote, || std::thread::sleep(delay));
                 continue;
@@ -257,6 +264,11 @@ impl RemoteClient {
             has_answer |= response.is_ok();
             let is_redirect =
                 matches!(response, Ok(Err(Failure::NotLeader { leader_address: Some(_) })));
+            if let Ok(Err(Failure::Busy { retry_delay })) = &response {
+                requested_delay = Some(
+                    (*retry_delay).min(self.retry_timeout).mul_f64(rand::random_range(0.75..1.25)),
+                );
+            }
             let reason = match response {
                 Ok(Ok(reply)) => {
                     if relayed.is_none() {
@@ -330,8 +342,12 @@ impl RemoteClient {
     fn compute_silence_timeout(&self, first_failure_time: Option<Instant>) -> Duration {
         let elapsed = first_failure_time.map_or(Duration::ZERO, |time| time.elapsed());
         let remaining = self.retry_timeout.saturating_sub(elapsed);
+        let timeout = match self.router.lock().is_remote_overloaded() {
+            true => OVERLOAD_SILENCE_TIMEOUT,
+            false => elapsed / SILENCE_TIMEOUT_DIVISOR,
+        };
         // Errors name the timeout, so it is rounded.
-        let milliseconds = (elapsed / SILENCE_TIMEOUT_DIVISOR).min(remaining).as_millis() as u64;
+        let milliseconds = timeout.min(remaining).as_millis() as u64;
         Duration::from_millis(milliseconds).max(self.connect_options.silence_timeout)
     }
 
@@ -346,6 +362,7 @@ impl RemoteClient {
             Failure::Unavailable(_) | Failure::OutcomeUnknown(_) => {
                 router.record_failure(address, false);
             }
+            Failure::Busy { .. } => router.record_overload(),
             Failure::Refused { .. } | Failure::Overloaded(_) | Failure::Superseded(_) => {
                 return Err(error);
             }
@@ -377,12 +394,20 @@ impl RemoteClient {
         let was_unanswered = std::mem::replace(is_unanswered, true);
         self.request_count.fetch_add(1, Ordering::Relaxed);
         self.bytes_sent.fetch_add(request.len() as u64, Ordering::Relaxed);
-        let response = connection.call(request, deadline).inspect_err(|error| {
+        let response = connection.call(request, deadline);
+        if matches!(response, Err(TransportError::Queued)) {
+            *is_unanswered = was_unanswered;
+            return Ok(Err(Failure::Busy { retry_delay: MIN_RETRY_DELAY }));
+        }
+        let response = response.inspect_err(|error| {
             // A node refuses a connection as unauthorized only before it reads any request.
             let is_unread =
                 matches!(error, TransportError::Refused(it) if it.code == ErrorCode::Unauthorized);
             *is_unanswered = was_unanswered || !is_unread;
-            self.idle_connections.lock().retain(|(idle_address, _)| idle_address != address);
+            let is_silent = matches!(error, TransportError::Silent(_));
+            self.idle_connections.lock().retain(|(idle_address, _, use_time)| {
+                idle_address != address || (is_silent && use_time.elapsed() < MAX_TRUSTED_IDLE_TIME)
+            });
         })?;
         self.bytes_received.fetch_add(response.len() as u64, Ordering::Relaxed);
         let response = match decode_message("response", &response) {
@@ -393,7 +418,7 @@ impl RemoteClient {
             result => result?,
         };
         *is_unanswered = was_unanswered || matches!(response, Err(Failure::OutcomeUnknown(_)));
-        self.idle_connections.lock().push((address.to_owned(), connection));
+        self.idle_connections.lock().push((address.to_owned(), connection, Instant::now()));
         Ok(response)
     }
 
@@ -401,8 +426,8 @@ impl RemoteClient {
     fn take_idle_connection(&self, address: &str) -> Option<BlockingConnection> {
         let mut connections = self.idle_connections.lock();
         loop {
-            let index = connections.iter().rposition(|(known, _)| known == address)?;
-            let (_, mut connection) = connections.swap_remove(index);
+            let index = connections.iter().rposition(|(known, ..)| known == address)?;
+            let (_, mut connection, _) = connections.swap_remove(index);
             if connection.is_reusable() {
                 return Some(connection);
             }

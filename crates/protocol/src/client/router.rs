@@ -18,6 +18,7 @@ const RELAY_DELAY: Duration = Duration::from_millis(100);
 /// A relay is used for as long as the leader has been unreachable, within these bounds.
 const MIN_RELAY_DURATION: Duration = Duration::from_secs(2);
 const MAX_RELAY_DURATION: Duration = Duration::from_secs(300);
+const OVERLOAD_DURATION: Duration = Duration::from_secs(5);
 /// Among this many nodes, a second connection costs a client more than its fetches cost the leader.
 const MAX_UNSPREAD_NODE_COUNT: usize = 3;
 /// How often the node for background requests is chosen again.
@@ -68,6 +69,7 @@ pub(super) struct Router {
     /// The last leader to which no connection worked, with the time of the first such failure.
     unreachable_leader: Option<(String, SystemTime)>,
     relay: Option<Relay>,
+    overload_time: Option<Instant>,
 }
 
 impl Router {
@@ -87,6 +89,7 @@ impl Router {
             silent_nodes: Vec::new(),
             unreachable_leader: None,
             relay: None,
+            overload_time: None,
         }
     }
 
@@ -192,6 +195,20 @@ impl Router {
             let expiry_time = now + elapsed.clamp(MIN_RELAY_DURATION, MAX_RELAY_DURATION);
             let address = address.to_owned();
             self.adopt_relay(Relay { address, leader_address, failure_time, expiry_time });
+        }
+    }
+
+    /// Returns whether a node has recently reported that it is overloaded.
+    pub fn is_remote_overloaded(&self) -> bool {
+        self.overload_time.is_some_and(|time| time.elapsed() < OVERLOAD_DURATION)
+    }
+
+    /// An overloaded leader may have seemed unreachable, but a relay would only add to its work.
+    pub fn record_overload(&mut self) {
+        self.overload_time = Some(Instant::now());
+        if let Some(relay) = self.relay.take() {
+            self.silent_nodes.retain(|(address, _)| *address != relay.leader_address);
+            (self.leader, self.unreachable_leader) = (Some(relay.leader_address), None);
         }
     }
 

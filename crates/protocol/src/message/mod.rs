@@ -185,6 +185,12 @@ pub enum Failure {
     /// intends the change repeats it with this fence.
     #[error("a later change has superseded the request")]
     Superseded(Fence),
+    /// The request had no effect because the node has a backlog. The client should repeat it there.
+    #[error("the node is overloaded")]
+    Busy {
+        /// The time after which the node expects to have room.
+        retry_delay: std::time::Duration,
+    },
 }
 
 impl Failure {

@@ -14,6 +14,7 @@ mod throttle;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_protocol::{PushStatus, ScriptStatus};
 use tokio::sync::OwnedSemaphorePermit;
@@ -22,6 +23,7 @@ pub(crate) use self::preparation::Preparer;
 use self::queues::PreparationQueues;
 use self::throttle::throttle_push;
 use crate::error::Result;
+use crate::pacing::PushPacer;
 use crate::pipeline::{PushOutcome, PushRequest};
 use crate::scripts::{ScriptCall, process_scripts};
 use crate::state::{BranchLog, State};
@@ -34,13 +36,14 @@ const MAX_REHEARSAL_COUNT: usize = 2;
 pub(crate) struct PushScheduler {
     preparer: Arc<Preparer>,
     queues: Arc<PreparationQueues>,
+    pub pacer: Arc<PushPacer>,
 }
 
 impl PushScheduler {
     pub fn new(preparer: Preparer) -> Self {
         let preparer = Arc::new(preparer);
         let queues = Arc::new(PreparationQueues::new(Arc::clone(&preparer)));
-        Self { preparer, queues }
+        Self { preparer, queues, pacer: Arc::default() }
     }
 
     /// Like [`Self::process_push`], for scripts.
@@ -82,6 +85,7 @@ impl PushScheduler {
         request: PushRequest,
         permit: OwnedSemaphorePermit,
     ) -> Result<PushOutcome> {
+        let _paced = self.pacer.admit_push(Instant::now())?;
         let _switch_lock = log.switch_lock.read().await;
         let pending = self.preparer.pipeline.start_push(request, None, permit)?;
         let mut outcome = pending.wait_for_result().await?;

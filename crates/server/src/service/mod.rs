@@ -53,6 +53,7 @@ use crate::disk_monitor::DiskMonitor;
 use crate::error::{Result, ServerError};
 use crate::last_seen::LastSeenTracker;
 use crate::metrics::Metrics;
+use crate::pacing::PushPacer;
 use crate::pipeline::Pipeline;
 use crate::relay::relay_request;
 use crate::response::{encode_failure, encode_reply, encode_result};
@@ -142,6 +143,10 @@ impl Service for ClientService {
 }
 
 impl ClientService {
+    pub fn get_pacer(&self) -> &Arc<PushPacer> {
+        &self.handlers.sync.scheduler.pacer
+    }
+
     /// Authorizes `token` without a read barrier, unless that fails.
     async fn check_token(&self, token: TokenHash, role: Role) -> Result<()> {
         self.states.check_state(|state| authorize_token(state, token, role)).await.map(drop)
@@ -182,7 +187,10 @@ impl ClientService {
         let record = self.check_restrictions(token, &request).await?;
         let role = request.get_required_role();
         match request {
-            Request::Sync(path, request) => {
+            Request::Sync(path, mut request) => {
+                if let Some(pull) = request.pull.as_mut().filter(|_| !request.commits.is_empty()) {
+                    self.get_pacer().limit_pull(pull);
+                }
                 // A client that may not write must not move the leadership.
                 let is_push = request.is_write() && record.role >= role;
                 self.push_count.fetch_add(u64::from(is_push), Ordering::Relaxed);

@@ -18,6 +18,9 @@ use crate::options::{check_distinct_endpoints, parse_host};
 use crate::tls::parse_server_name;
 use crate::{Channel, ConnectOptions, TransportError};
 
+/// The keepalives that the client asks for in one silence timeout. More would load a busy server.
+const KEEPALIVE_COUNT: u32 = 4;
+
 /// A blocking connection to the client channel of a server.
 pub struct BlockingConnection {
     stream: BufReader<Stream>,
@@ -99,6 +102,9 @@ impl BlockingConnection {
     fn send_request(&mut self, payload: &[u8]) -> Result<(), TransportError> {
         let (head, tail) = payload.split_at(payload.len().min(BUFFER_LENGTH));
         let mut first_write = std::mem::take(&mut self.unsent_handshake);
+        let interval = self.stream.get_mut().get_socket().limits.silence_timeout / KEEPALIVE_COUNT;
+        let interval_ms = u32::try_from(interval.as_millis()).unwrap_or(u32::MAX);
+        first_write.extend(encode_header(FrameKind::Keepalive, interval_ms, 0)?);
         first_write.extend(encode_header(FrameKind::Request, 0, payload.len())?);
         first_write.extend(head);
         let stream = self.stream.get_mut();

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
@@ -40,6 +40,8 @@ pub(crate) struct ServiceHost<S> {
 struct Activity {
     count: AtomicUsize,
     started: Notify,
+    /// The interval that the client has asked for, in milliseconds.
+    keepalive_interval_ms: AtomicU32,
 }
 
 /// Accounts for a call from its header until its response is written.
@@ -170,7 +172,11 @@ impl<S: Service> ServiceHost<S> {
         reader: &mut FrameReader,
         activity: &Arc<Activity>,
     ) -> Result<(Header, Option<(Bytes, CallGuard)>), TransportError> {
-        let header = reader.read_header(self.limits.max_request_length).await?;
+        let mut header = reader.read_header(self.limits.max_request_length).await?;
+        if header.kind == FrameKind::Keepalive && header.length == 0 {
+            activity.keepalive_interval_ms.store(header.call_id, Ordering::SeqCst);
+            header = reader.read_header(self.limits.max_request_length).await?;
+        }
         match header.kind {
             FrameKind::Cancel => Ok((header, None)),
             FrameKind::Request => {
@@ -227,11 +233,13 @@ async fn write_frames(
 ) -> Result<Infallible, TransportError> {
     loop {
         let is_active = activity.count.load(Ordering::SeqCst) > 0;
+        let requested_ms = activity.keepalive_interval_ms.load(Ordering::SeqCst);
+        let interval = Duration::from_millis(requested_ms.into()).max(KEEPALIVE_INTERVAL);
         let (frame, guard) = tokio::select! {
             biased;
             next = frames.recv() => next.ok_or(TransportError::Closed)?,
             () = activity.started.notified(), if !is_active => continue,
-            () = tokio::time::sleep(KEEPALIVE_INTERVAL), if is_active => {
+            () = tokio::time::sleep(interval), if is_active => {
                 (Frame::new_empty(FrameKind::Keepalive, 0), None)
             }
         };

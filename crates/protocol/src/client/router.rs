@@ -214,9 +214,13 @@ impl Router {
 
     /// Like [`Self::record_failure`], for a node that did not answer at all.
     pub fn record_connection_failure(&mut self, address: &str, is_silent: bool) {
+        // A silent attempt has already taken longer than the delay.
+        let failure_time = SystemTime::now() - RELAY_DELAY * u32::from(is_silent);
+        // An outage of all nodes must not count as time in which a relay would have helped.
+        if let Some((_, time)) = self.unreachable_leader.as_mut().filter(|it| it.0 != address) {
+            *time = (*time).max(SystemTime::now() - MIN_RELAY_DURATION);
+        }
         if self.leader.as_deref() == Some(address) {
-            // A silent attempt has already taken longer than the delay.
-            let failure_time = SystemTime::now() - RELAY_DELAY * u32::from(is_silent);
             self.unreachable_leader.take_if(|(known, _)| known != address);
             self.unreachable_leader.get_or_insert((address.to_owned(), failure_time));
         }

@@ -230,15 +230,18 @@ impl Components {
         let commit_count = config.limits.tree_difference_commit_count;
         let pages =
             Arc::new(PageReader::new(self.storage.clone(), admission.clone(), commit_count));
-        let scheduler = PushScheduler::new(Preparer {
-            cluster: self.cluster.clone(),
-            storage: self.storage.clone(),
-            states: self.states.clone(),
-            backlog: self.backlog.clone(),
-            pipeline: self.pipeline.clone(),
-            merger: self.create_merger(),
-            limits: Default::default(),
-        });
+        let scheduler = PushScheduler::new(
+            Preparer {
+                cluster: self.cluster.clone(),
+                storage: self.storage.clone(),
+                states: self.states.clone(),
+                backlog: self.backlog.clone(),
+                pipeline: self.pipeline.clone(),
+                merger: self.create_merger(),
+                limits: Default::default(),
+            },
+            pages.pacer.clone(),
+        );
         let feed = FeedHandler::new(self.storage.clone(), self.states.clone(), admission.clone());
         let lazy = Arc::new(LazyHandler {
             storage: self.storage.clone(),

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_protocol::{Failure, PullRequest};
+use anabranch_protocol::Failure;
 use parking_lot::Mutex;
 
 /// A push is refused while at least this many are pending, and the oldest has waited for
@@ -24,11 +24,10 @@ const LAG_TIMER_DURATION: Duration = Duration::from_millis(50);
 const RATE_SAMPLE_COUNT: usize = 256;
 /// Clients retry for 10 s by default, which must allow several attempts.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// With this many pending pushes or this lag, a store has several pushes in flight, and each would
-/// pull the same entries.
+/// The leader is *busy* for this long after it had this many pending pushes, or after the last refused
+/// push was due to return.
+const BUSY_DURATION: Duration = Duration::from_secs(1);
 const MIN_BUSY_COUNT: usize = 256;
-const MIN_BUSY_LAG: Duration = Duration::from_millis(20);
-const MAX_BUSY_ENTRY_COUNT: u64 = 32;
 
 #[derive(Default)]
 pub(crate) struct PushPacer(Mutex<PacerState>);
@@ -42,6 +41,7 @@ struct PacerState {
     recent_times: VecDeque<Instant>,
     /// When the last refused push is due to return.
     last_return_time: Option<Instant>,
+    last_busy_time: Option<Instant>,
     /// When the lag timer is due, and how late it was the last time.
     timer: Option<(Instant, Duration)>,
     last_lagging_time: Option<Instant>,
@@ -104,20 +104,19 @@ impl PushPacer {
             state.recent_times.pop_front();
         }
         state.recent_times.push_back(now);
+        if state.pending_times.len() >= MIN_BUSY_COUNT {
+            state.last_busy_time = Some(now);
+        }
         let sequence = state.next_sequence;
         state.next_sequence += 1;
         state.pending_times.insert(sequence, now);
         Ok(PendingPush { pacer: self, sequence })
     }
 
-    /// While the leader is busy, leaves a long pull to the one process that advances the caller's store.
-    pub fn limit_pull(&self, pull: &mut PullRequest) {
+    /// Returns whether so many pushes are in flight that those of one store would pull the same entries.
+    pub fn is_busy(&self, now: Instant) -> bool {
         let state = self.0.lock();
-        if state.pending_times.len() >= MIN_BUSY_COUNT
-            || state.get_lag(Instant::now()) >= MIN_BUSY_LAG
-        {
-            pull.max_entry_count = pull.max_entry_count.map(|it| it.min(MAX_BUSY_ENTRY_COUNT));
-        }
+        state.last_busy_time.max(state.last_return_time).is_some_and(|it| now < it + BUSY_DURATION)
     }
 }
 
@@ -150,11 +149,8 @@ mod tests {
         assert_eq!(delays[RATE_SAMPLE_COUNT] - delays[0], MAX_QUEUE_DELAY);
         assert_eq!(delays.last(), Some(&MAX_RETRY_DELAY));
 
-        for (limit, expected) in [(Some(1000), Some(MAX_BUSY_ENTRY_COUNT)), (None, None)] {
-            let mut pull = PullRequest { max_entry_count: limit, ..PullRequest::default() };
-            pacer.limit_pull(&mut pull);
-            assert_eq!(pull.max_entry_count, expected);
-        }
+        assert!(pacer.is_busy(late_time + MAX_RETRY_DELAY));
+        assert!(!pacer.is_busy(late_time + MAX_RETRY_DELAY + BUSY_DURATION));
         drop(oldest);
         admit(1, late_time);
     }

@@ -19,8 +19,8 @@ use crate::time::{MILLISECOND, get_time, sleep_until};
 
 /// The least time between two requests of a store's long poll, as in the fetch daemon.
 const MIN_POLL_INTERVAL: u64 = 100 * MILLISECOND;
-/// The most entries in the reply to a clone's sync, as in the product.
-const MAX_REPLY_ENTRY_COUNT: u64 = 1000;
+/// The most entries in the reply to a clone's sync, as beside a fetch daemon.
+const MAX_REPLY_ENTRY_COUNT: u64 = 256;
 
 /// A schema version with the hash of the migrations that lead to it.
 pub type ChainPosition = (SchemaVersion, ChainHash);

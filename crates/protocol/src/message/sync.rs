@@ -145,7 +145,8 @@ pub struct PullRequest {
     pub after: EntryReference,
     /// If set, the entries stop before the one that creates the next version.
     pub max_version: Option<SchemaVersion>,
-    /// If the pull has more entries than this, the reply has none of them.
+    /// If the pull has more entries than this, the reply has none of them. An overloaded node
+    /// may also omit fewer.
     pub max_entry_count: Option<u64>,
     /// Whether the node may answer [`Pulled::is_tree_difference_cheaper`] in place of entries.
     pub accepts_tree_difference: bool,

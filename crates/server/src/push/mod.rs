@@ -36,14 +36,14 @@ const MAX_REHEARSAL_COUNT: usize = 2;
 pub(crate) struct PushScheduler {
     preparer: Arc<Preparer>,
     queues: Arc<PreparationQueues>,
-    pub pacer: Arc<PushPacer>,
+    pacer: Arc<PushPacer>,
 }
 
 impl PushScheduler {
-    pub fn new(preparer: Preparer) -> Self {
+    pub fn new(preparer: Preparer, pacer: Arc<PushPacer>) -> Self {
         let preparer = Arc::new(preparer);
         let queues = Arc::new(PreparationQueues::new(Arc::clone(&preparer)));
-        Self { preparer, queues, pacer: Arc::default() }
+        Self { preparer, queues, pacer }
     }
 
     /// Like [`Self::process_push`], for scripts.

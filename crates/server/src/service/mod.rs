@@ -144,7 +144,7 @@ impl Service for ClientService {
 
 impl ClientService {
     pub fn get_pacer(&self) -> &Arc<PushPacer> {
-        &self.handlers.sync.scheduler.pacer
+        &self.handlers.pages.pacer
     }
 
     /// Authorizes `token` without a read barrier, unless that fails.
@@ -187,10 +187,7 @@ impl ClientService {
         let record = self.check_restrictions(token, &request).await?;
         let role = request.get_required_role();
         match request {
-            Request::Sync(path, mut request) => {
-                if let Some(pull) = request.pull.as_mut().filter(|_| !request.commits.is_empty()) {
-                    self.get_pacer().limit_pull(pull);
-                }
+            Request::Sync(path, request) => {
                 // A client that may not write must not move the leadership.
                 let is_push = request.is_write() && record.role >= role;
                 self.push_count.fetch_add(u64::from(is_push), Ordering::Relaxed);

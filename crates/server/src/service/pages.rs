@@ -4,6 +4,7 @@
 //! much longer. A page ends before it, and the request that starts with it waits for its turn.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, History};
@@ -20,6 +21,7 @@ use super::entry_cache::EntryCache;
 use crate::admission::Admission;
 use crate::chunk_access::ChunkAccess;
 use crate::error::{Result, ServerError, check_limit};
+use crate::pacing::PushPacer;
 use crate::response::{encode_reply, encode_result};
 use crate::state::{BranchLog, State};
 use crate::storage::Storage;
@@ -33,6 +35,8 @@ const MIN_DOWNLOAD_CHUNK_COUNT: usize = 64;
 /// entries this close to the end of the log, which is in memory.
 const MAX_INLINE_ENTRY_COUNT: u64 = 4;
 const MAX_INLINE_DISTANCE: u64 = 1024;
+/// The limit of a reply while the leader is busy. Each entry then has hundreds of commits.
+const MAX_BUSY_COMMIT_COUNT: u64 = 32;
 /// The length of SQL text at which a page of migrations ends.
 const MIGRATION_PAGE_BYTES: usize = 4 << 20;
 /// Replaying one commit costs about as much as copying the chunks of this many rows.
@@ -57,6 +61,7 @@ pub(crate) struct PageReader {
     storage: Arc<Storage>,
     admission: Arc<Admission>,
     entry_cache: EntryCache,
+    pub pacer: Arc<PushPacer>,
     /// A pull of at most this many commits is always answered with entries.
     tree_difference_commit_count: u64,
 }
@@ -68,7 +73,13 @@ impl PageReader {
         tree_difference_commit_count: u64,
     ) -> Self {
         let entry_cache = EntryCache::default();
-        Self { storage, admission, entry_cache, tree_difference_commit_count }
+        Self {
+            storage,
+            admission,
+            entry_cache,
+            pacer: Arc::default(),
+            tree_difference_commit_count,
+        }
     }
 
     pub(super) async fn reply_with_page(
@@ -117,7 +128,7 @@ impl PageReader {
     pub(super) fn is_pull_cheap(&self, log: &BranchLog, pull: &PullRequest) -> bool {
         let (after, last) = (pull.after.index, get_last_index(&log.branch, pull));
         log.branch.get_tip().index.saturating_sub(after) <= MAX_INLINE_DISTANCE
-            && (is_too_long(pull, last)
+            && (self.is_too_long(&log.branch, pull).unwrap_or(false)
                 || self.entry_cache.is_mostly_cached(log, after + 1, last, MAX_INLINE_ENTRY_COUNT))
     }
 
@@ -127,13 +138,22 @@ impl PageReader {
         let is_tree_difference_cheaper = pull.accepts_tree_difference
             && last_index == log.branch.get_tip().index
             && self.is_tree_difference_cheaper(&log.branch, after)?;
-        let blocks = match is_tree_difference_cheaper || is_too_long(pull, last_index) {
+        let blocks = match is_tree_difference_cheaper || self.is_too_long(&log.branch, pull)? {
             true => Vec::new(),
             false => {
                 self.entry_cache.read_page(self.storage.get_nodes(), log, after + 1, last_index)?
             }
         };
         Ok(Pulled { blocks, last_index, is_tree_difference_cheaper })
+    }
+
+    /// Returns whether the entries of `pull` are left to the one process that advances the caller's store.
+    fn is_too_long(&self, branch: &Branch, pull: &PullRequest) -> Result<bool> {
+        let Some(limit) = pull.max_entry_count else { return Ok(false) };
+        let (nodes, after) = (self.storage.get_nodes(), pull.after.index);
+        Ok(get_last_index(branch, pull).saturating_sub(after) > limit
+            || (self.pacer.is_busy(Instant::now())
+                && branch.count_commits_after(nodes, after)? > MAX_BUSY_COMMIT_COUNT))
     }
 
     fn is_tree_difference_cheaper(&self, branch: &Branch, after_index: u64) -> Result<bool> {
@@ -144,10 +164,6 @@ impl PageReader {
         let row_count = self.storage.history.get_head(branch)?.count_rows();
         Ok(commit_count > row_count / COPIED_ROWS_PER_COMMIT)
     }
-}
-
-fn is_too_long(pull: &PullRequest, last_index: u64) -> bool {
-    pull.max_entry_count.is_some_and(|count| last_index.saturating_sub(pull.after.index) > count)
 }
 
 /// Returns the index of the last entry that `pull` may receive.

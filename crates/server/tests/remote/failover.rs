@@ -2,17 +2,20 @@
 
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anabranch_base::{ErrorCode, Record};
 use anabranch_protocol::{
-    BranchPath, ClientOptions, Credentials, DEFAULT_BRANCH, PushStatus, RemoteClient, RemoteUrl,
-    Request, SyncRequest, UpgradeState,
+    BranchPath, ClientOptions, Credentials, DEFAULT_BRANCH, Failure, PushStatus, RemoteClient,
+    RemoteUrl, Request, SyncRequest, UpgradeState,
 };
 use anabranch_server::cluster::recover_cluster;
 use anabranch_server::testing::TestCluster;
 use anabranch_server::{Limits, back_up_database, restore_database};
 use anabranch_table::SchemaVersion;
+use anabranch_transport::{Channel, Refusal, Server, Service, ServiceLimits};
+use bytes::Bytes;
 
 use crate::access::{connect, send};
 use crate::clone::TestClone;
@@ -102,6 +105,51 @@ fn silence_timeout_decides_whether_a_slow_node_is_reached_without_retries() {
     assert_eq!(get_error_code(99), Some(ErrorCode::Usage));
     assert_eq!(get_error_code(100), Some(ErrorCode::Unavailable));
     assert_eq!(get_error_code(60_000), None);
+}
+
+/// Answers each request as busy, and counts them.
+#[derive(Default)]
+struct BusyService(AtomicU64);
+
+impl Service for BusyService {
+    type Session = ();
+
+    async fn authenticate(&self, _: &str) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    async fn handle_request(&self, (): &(), _: Bytes) -> Bytes {
+        self.0.fetch_add(1, Ordering::SeqCst);
+        let retry_delay = Duration::from_millis(400);
+        anabranch_base::encode(&Err::<(), _>(Failure::Busy { retry_delay })).into()
+    }
+}
+
+#[test]
+fn client_obeys_the_delay_of_a_busy_node_and_stays_with_it() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let nodes = [(); 2]
+        .map(|()| (Server::bind("127.0.0.1:0", None).unwrap(), Arc::<BusyService>::default()));
+    let addresses = nodes.each_ref().map(|(server, service)| {
+        server.register(Channel::Client, Arc::clone(service), ServiceLimits::default());
+        server.get_local_address().to_string()
+    });
+    let options = ClientOptions {
+        retry_timeout: Duration::from_secs(1),
+        silence_timeout: Duration::from_secs(60),
+        leader_hint: Some(addresses[0].clone()),
+    };
+    let url = RemoteUrl::from_addresses(addresses.to_vec()).unwrap();
+    let credentials = Credentials { token: String::new(), ca_certificate: None };
+    let error =
+        RemoteClient::new(url, &credentials, options).unwrap().get_node_status().unwrap_err();
+    assert_eq!(
+        (error.get_code(), error.may_have_been_delivered()),
+        (ErrorCode::Unavailable, false)
+    );
+    let counts = nodes.each_ref().map(|(_, service)| service.0.load(Ordering::SeqCst));
+    assert!(matches!(counts, [2..=5, 0]), "the nodes got {counts:?} requests");
 }
 
 #[test]

@@ -145,7 +145,8 @@ fn encode_first_flight(request: &[u8]) -> Vec<u8> {
 
 #[test]
 fn first_flight_has_pinned_bytes_and_needs_no_reply() {
-    let expected = b"ANBR\x04\0\0\0\x06\0\0\0\0\0\0\0\x01secret\x02\0\0\0\0\0\0\0\x02hi";
+    let expected =
+        b"ANBR\x04\0\0\0\x06\0\0\0\0\0\0\0\x01secret\0\0\0\0\x64\0\0\0\x05\x02\0\0\0\0\0\0\0\x02hi";
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let options = ConnectOptions::new(CREDENTIAL);

@@ -46,9 +46,9 @@ pub(crate) enum PeerRequest {
     RequestCheckpoint { index: u64 },
     /// Replies with whether large pushes should wait for the node's checkpoint.
     IsCheckpointBehind,
-    /// Replies with the encoded response to the `request` of a client that has `token` and is
-    /// connected to the node at `source`.
-    Relay { token: TokenHash, request: Bytes, source: String },
+    /// Replies with the encoded response to the `request` of a client that has `token`. If it has just
+    /// failed to reach the leader, `source` is the node that it did reach.
+    Relay { token: TokenHash, request: Bytes, source: Option<String> },
     /// Makes the leader gather the last-seen updates now. Replies with `()`.
     ReplicateLastSeen,
     /// Has the node retain roots that the caller has sent to lazy clones. Replies with `()`.

@@ -9,6 +9,7 @@ mod lazy;
 mod router;
 mod sync;
 
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -238,12 +239,15 @@ impl RemoteClient {
         let mut untried_addresses = Vec::from_iter(self.url.get_addresses());
         let (mut rejection, mut has_answer) = (None, false);
         let (mut recently_failed_addresses, mut requested_delay) = (Vec::new(), None);
+        let mut unreachable_addresses = HashSet::new();
         let error = loop {
             let relay = self.router.lock().find_relay(target);
             let (address, relayed) = match relay {
                 Some(Relay { address, leader_address, .. }) => {
                     let request = encoded.clone().into();
-                    (address, Some(Request::Relay { leader_address, request }.to_record()))
+                    let follows_failure = unreachable_addresses.contains(&leader_address);
+                    let relay = Request::Relay { leader_address, request, follows_failure };
+                    (address, Some(relay.to_record()))
                 }
                 None => (self.router.lock().select_node(target), None),
             };
@@ -257,6 +261,9 @@ impl RemoteClient {
                 continue;
             }
             attempt_count += 1;
+            if relayed.is_some() {
+                unreachable_addresses.clear();
+            }
             let message = relayed.as_ref().unwrap_or(&encoded);
             let timeout = self.compute_silence_timeout(first_failure_time);
             let response =
@@ -292,6 +299,7 @@ impl RemoteClient {
                 Err(error) if error.get_code() == ErrorCode::Unavailable => {
                     let is_silent = matches!(error, TransportError::Silent(_));
                     self.router.lock().record_connection_failure(&address, is_silent);
+                    unreachable_addresses.insert(address.clone());
                     let is_broken = matches!(error, TransportError::Closed | TransportError::Io(_));
                     may_have_killed_node = is_long_push && is_broken && has_unanswered_attempt;
                     error.to_string()

@@ -84,8 +84,8 @@ pub enum Request {
     /// Executes the change unless the fence is superseded.
     Change(Fence, Change),
     /// Passes the encoded `request` to the leader if that is at `leader_address`, and responds with the
-    /// leader's response.
-    Relay { leader_address: String, request: Bytes },
+    /// leader's response. `follows_failure` says that the same call has just failed to reach the leader.
+    Relay { leader_address: String, request: Bytes, follows_failure: bool },
     /// Replies with a [`Root`] of the branch, which must continue `history`.
     GetRoot { path: BranchPath, history: ExpectedHistory, request: RootRequest },
     /// Replies with [`PackedChunks`] for `queries`, whose subtrees belong to some of `roots`. The

@@ -196,8 +196,8 @@ impl ClientService {
             Request::ReadFeed(path, request) => {
                 self.handlers.feed.reply_with_page(token, path, *request).await
             }
-            Request::Relay { leader_address, request } => {
-                relay_request(&self.cluster, token, leader_address, request).await
+            Request::Relay { leader_address, request, follows_failure } => {
+                relay_request(&self.cluster, token, leader_address, request, follows_failure).await
             }
             Request::ListMembers => Ok(encode_reply(&self.handlers.reporter.list_members()?)),
             Request::GetNodeStatus => {

@@ -46,7 +46,11 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
         R::GetClusterStatus,
         R::GetNodeStatus,
         R::ListMembers,
-        R::Relay { leader_address: address(), request: R::GetNodeStatus.to_record().into() },
+        R::Relay {
+            leader_address: address(),
+            request: R::GetNodeStatus.to_record().into(),
+            follows_failure: false,
+        },
         R::GetFence { deleted_branch: Some(path()) },
         R::GetRoot { path: path(), history: Default::default(), request: Default::default() },
         R::GetPaths {

@@ -174,24 +174,33 @@ fn relay_request(
     leader: usize,
     token: &str,
     request: &[u8],
+    follows_failure: bool,
 ) -> Option<ErrorCode> {
     let leader_address = cluster.get_report().nodes[leader].address.clone();
-    let request = Request::Relay { leader_address, request: request.to_vec().into() }.to_record();
+    let request =
+        Request::Relay { leader_address, request: request.to_vec().into(), follows_failure }
+            .to_record();
     send(&mut connect(cluster, (leader + 1) % 3, token), &request).unwrap()
 }
 
 #[test]
-fn leader_hands_over_to_the_follower_that_relays_most_pushes() {
+fn leader_hands_over_to_a_relay_only_if_most_attempts_to_reach_it_fail() {
     let cluster = TestCluster::start(3);
     let (clone, token) = (create_tracker(&cluster), cluster.get_credentials().token);
     let push =
         create_sync(clone.create_request(&[clone.commit("INSERT INTO issues (id) VALUES (1)")]));
     let leader = cluster.wait_until_serving();
+    // One lost packet starts a relay, which then carries many pushes.
+    assert_eq!(relay_request(&cluster, leader, &token, &push, true), None);
+    for _ in 0..25 {
+        assert_eq!(relay_request(&cluster, leader, &token, &push, false), None);
+        std::thread::sleep(Duration::from_millis(100));
+    }
     wait_until("the follower leads", || {
-        (0..5).for_each(|_| _ = relay_request(&cluster, leader, &token, &push));
+        (0..5).for_each(|_| _ = relay_request(&cluster, leader, &token, &push, true));
         cluster.wait_until_serving() == (leader + 1) % 3
     });
-    assert_eq!(relay_request(&cluster, leader, &token, &push), Some(ErrorCode::Unavailable));
+    assert_eq!(relay_request(&cluster, leader, &token, &push, true), Some(ErrorCode::Unavailable));
     assert_eq!(clone_tracker(&cluster).query_integer("SELECT count(*) FROM issues"), 1);
 }
 
@@ -202,7 +211,8 @@ fn follower_relays_a_push_to_the_leader() {
     let push =
         create_sync(clone.create_request(&[clone.commit("INSERT INTO issues (id) VALUES (1)")]));
     let (reader, _) = clone.client.create_token(anabranch_protocol::Role::Read, "", None).unwrap();
-    let relay = |token: &str| relay_request(&cluster, cluster.wait_until_serving(), token, &push);
+    let relay =
+        |token: &str| relay_request(&cluster, cluster.wait_until_serving(), token, &push, false);
     wait_until("the leader refuses the token", || relay(&reader) == Some(ErrorCode::Unauthorized));
     wait_until("the leader accepts the push", || relay(&cluster.get_credentials().token).is_none());
     clone.pull();

@@ -40,7 +40,7 @@ fn select_requests(restrictions: TokenRestrictions, is_refused: bool) -> Vec<&'s
     let mut connection = connect(&cluster, 0, &create_token(&cluster, restrictions));
     let mut requests = list_requests(&clone);
     let (leader_address, request) = (String::new(), requests[0].1.to_record().into());
-    requests.push((Role::Read, Request::Relay { leader_address, request }));
+    requests.push((Role::Read, Request::Relay { leader_address, request, follows_failure: false }));
     requests.retain(|(_, request)| {
         let code = send(&mut connection, &request.to_record()).unwrap();
         (code == Some(ErrorCode::Unauthorized)) == is_refused

@@ -164,7 +164,7 @@ impl RemoteClient {
     /// Drops the idle connections that their nodes have closed, and returns whether there were any.
     pub fn remove_closed_connections(&self) -> bool {
         let mut connections = self.idle_connections.lock();
-        connections.extract_if(.., |(_, connection)| !connection.is_reusable()).count() > 0
+        connections.extract_if(.., |(_, connection, _)| !connection.is_reusable()).count() > 0
     }
 
     /// Returns the number of attempts sent so far.

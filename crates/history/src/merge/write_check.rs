@@ -1,13 +1,13 @@
 //! What the checks of a merged head share. They decide whether commits are accepted, and change no row.
 
 use anabranch_table::{Key, Snapshot, TableId, TableSchema};
-use anabranch_tree::LayeredTree;
+use anabranch_tree::Tree;
 use itertools::Itertools;
 
 use super::amended::list_amended_writes;
 use super::cell::DecodedWrite;
 use super::row::RowMerger;
-use super::window::Window;
+use super::window::scan_long_window;
 use crate::stamp::Stamp;
 use crate::{Entry, Result};
 
@@ -35,35 +35,32 @@ impl WriteCheck<'_> {
         prefix.filter(|&prefix| prefix < self.rows.older_write_end_position)
     }
 
-    /// Visits the keys of `table` that the incoming commits write and, with `includes_logged`, those
-    /// that the commits in the log have changed.
+    /// Visits the keys of `table` that the incoming commits write and, with `includes_logged`, those that
+    /// the commits in the log write. A written row can equal its base row.
     pub fn visit_written_keys(
         &self,
         table: TableId,
         includes_logged: bool,
         mut visit: impl FnMut(Key) -> Result<()>,
     ) -> Result<()> {
-        let (reader, mut incoming) = (self.rows.reader, Window::default());
-        incoming.add_entry(self.entry, self.rows.version);
-        let bulk_writes = incoming.bulk_writes.into_iter().filter(|it| it.0 == table);
-        let mut trees = bulk_writes.map(|(_, it)| (it.before, it.after.into())).collect_vec();
-        let version = self.rows.version;
-        if let Some(state) = reader.branch.versions.get(&version).filter(|_| includes_logged) {
-            trees.push((state.get_base_tree(table), state.get_head_tree(table)));
-            // A logged delete of an absent row shows only when that row returns to the base.
-            let base = self.rows.branch.get_state(version)?.get_base_tree(table);
-            trees.push((base, self.head.get_rows_tree(table)));
+        let &RowMerger { history, branch, reader, version, .. } = self.rows;
+        let (mut window, mut key_trees) = match includes_logged {
+            true => scan_long_window(history, reader, version, branch.get_first_position(version))?,
+            false => Default::default(),
+        };
+        window.add_entry(self.entry, version);
+        let mut trees = Vec::from_iter(key_trees.remove(&table).map(|it| (Tree::default(), it)));
+        for (_, write) in window.bulk_writes.into_iter().filter(|it| it.0 == table) {
+            trees.extend(write.list_key_trees().map(|keys| (Tree::default(), keys.clone())));
+            trees.push((write.before, write.after));
         }
         for (before, after) in trees {
-            for difference in LayeredTree::from(before).diff(reader.nodes, &after) {
+            for difference in before.diff(reader.nodes, &after) {
                 visit(Key(difference?.key))?;
             }
         }
-        incoming
-            .rows
-            .into_iter()
-            .filter(|row| row.table == table)
-            .try_for_each(|row| visit(row.key))
+        let keys = window.rows.into_iter().filter(|row| row.table == table).map(|row| row.key);
+        keys.unique().try_for_each(visit)
     }
 
     /// Returns whether a remote branch that is being merged has accepted the commit `cause` together with

@@ -113,6 +113,10 @@ super::pin_histories! {
         RANKINGS 210 [0, 21, 22, 25];
     reference_conflicts_with_an_equal_source_behind_a_union:
         RANKINGS 473 [8, 9, 18, 25];
+    unlisted_redirect_conflicts_with_writes_that_leave_a_copy_equal:
+        RANKINGS 2275 [11, 12, 19, 20, 21, 35, 37, 46];
+    delete_of_a_copy_conflicts_with_an_older_change_of_its_key:
+        RANKINGS 2241 [1, 5, 26, 29, 35, 44];
     reference_conflicts_with_the_revert_that_selects_an_equal_source:
         RANKINGS 357 [13, 15, 17, 26, 28];
 }

@@ -163,8 +163,14 @@ impl Oracle {
                     address.table == write.target.address.table && row.creations == seen.creations
                 };
                 let ancestors = log.commits[write.commit].ancestors;
-                let is_derived =
-                    seen.path.last().unwrap().address.table != write.target.address.table;
+                let has_moved_copy = self.list_source_writes(commits, seen).into_iter().any(|it| {
+                    let table = log.writes[it].target.address.table;
+                    log.writes[it].moves_row
+                        && table == write.target.address.table
+                        && !log.has_ancestor(index, it)
+                });
+                let is_derived = !has_moved_copy
+                    && seen.path.last().unwrap().address.table != write.target.address.table;
                 let has_same_source = self.list_source_writes(commits, seen)
                     == self.list_source_writes(ancestors, seen)
                     && seen

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 
-pub use self::metadata::{BulkRowMetadata, ObservedParent, WriteMetadata};
+pub use self::metadata::{BulkRowMetadata, InsertedChild, ObservedParent, WriteMetadata};
 use crate::{HistoryError, Result};
 
 /// The writes of one commit at one schema version, ordered by table.

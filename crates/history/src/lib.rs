@@ -47,8 +47,8 @@ pub use amendment::{Amendment, AmendmentKind};
 pub use assignment::Assignment;
 pub use branch::{Branch, VersionInfo};
 pub use changeset::{
-    BulkRowMetadata, BulkWrite, CellChange, Changeset, ObservedBase, ObservedParent, Origin,
-    RowDelta, RowWrite, TableWrites, WriteKind, WriteMetadata,
+    BulkRowMetadata, BulkWrite, CellChange, Changeset, InsertedChild, ObservedBase, ObservedParent,
+    Origin, RowDelta, RowWrite, TableWrites, WriteKind, WriteMetadata,
 };
 pub use claim_guard::{ClaimGuard, RowGuard};
 pub use commit::{Commit, CommitContent, CommitId, CommitKind, Parent, ReplacedCommit, find_tips};

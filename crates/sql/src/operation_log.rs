@@ -42,6 +42,8 @@ pub struct LinkedCells {
     pub columns: Vec<ColumnId>,
     /// Whether `columns` are those of a foreign key whose action has run.
     pub is_action: bool,
+    /// The key that the row of an action had when that ran, if `row` names it by another one.
+    pub linked_key: Option<Key>,
 }
 
 /// The key changes, reused keys and foreign key actions between two snapshots. Cloning is cheap.
@@ -237,14 +239,14 @@ impl<'a> OperationRecorder<'a> {
             self.record_source(&row, &source)?;
         }
         // Successive inserted rows can have one key. Each log that adds a link has another link count.
-        let link_count = self.log.links.len().to_be_bytes();
-        let trace_cells = |mut cells: LinkedCells| -> Result<_> {
-            cells.row.key = match find_source(&cells.row)? {
+        let link_count = self.log.links.len();
+        let trace_cells = |cells: LinkedCells| -> Result<_> {
+            let key = match find_source(&cells.row)? {
                 RowSource::Key(key) if is_start_key(cells.row.table, &key)? => key,
-                RowSource::Unknown => cells.row.key,
-                _ => Key([&[INSERTED_ROW_TAG], &link_count[..], &cells.row.key.0].concat().into()),
+                RowSource::Unknown => cells.row.key.clone(),
+                _ => tag_inserted_key(&cells.row.key, link_count),
             };
-            Ok(cells)
+            Ok(cells.rename_row(key))
         };
         for link in later.list_links(self.nodes) {
             let [cause, action] = link?;
@@ -270,17 +272,35 @@ impl<'a> OperationRecorder<'a> {
 impl LinkedCells {
     /// Returns `columns` of `row`, which are not those of an action.
     pub fn new(row: RowId, columns: Vec<ColumnId>) -> Self {
-        Self { row, columns, is_action: false }
+        Self { row, columns, is_action: false, linked_key: None }
+    }
+
+    /// Returns the `columns` of an action on the inserted `row`. `index` tells it from others with its key.
+    pub fn from_inserted_row(row: &RowId, columns: &[ColumnId], index: u64) -> Self {
+        let cells = Self { is_action: true, ..Self::new(row.clone(), columns.to_vec()) };
+        cells.rename_row(tag_inserted_key(&row.key, !index))
+    }
+
+    fn rename_row(mut self, key: Key) -> Self {
+        let former_key = std::mem::replace(&mut self.row.key, key);
+        if self.is_action && former_key != self.row.key {
+            self.linked_key.get_or_insert(former_key);
+        }
+        self
     }
 
     /// Returns these cells under the key of their row's `source`, or `None` if the row was inserted.
     pub fn trace(self, source: RowSource) -> Option<Self> {
         match source {
-            RowSource::Key(key) => Some(Self { row: RowId { table: self.row.table, key }, ..self }),
+            RowSource::Key(key) => Some(self.rename_row(key)),
             RowSource::Unknown => Some(self),
             RowSource::Inserted => None,
         }
     }
+}
+
+fn tag_inserted_key(key: &Key, number: u64) -> Key {
+    Key([&[INSERTED_ROW_TAG], &number.to_be_bytes()[..], &key.0].concat().into())
 }
 
 fn decode_source(row: &RowId, entry: Option<Bytes>) -> Result<RowSource> {

@@ -1,7 +1,7 @@
 //! What a write records beyond its net change: its operation, its parents and a reused key.
 
 use anabranch_base::{decode, encode};
-use anabranch_table::{ColumnId, Key, Row, TableSchema};
+use anabranch_table::{ColumnId, Key, Row, RowId, TableSchema};
 use anabranch_tree::{NodeStore, Tree};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,13 @@ pub struct WriteMetadata {
     pub lacks_parents: bool,
     /// The encoded row, if the delta is an update although the key has passed to another row.
     pub inserted_row: Option<Bytes>,
+    /// For a delete, the children that its commit had inserted before it.
+    pub inserted_children: Vec<InsertedChild>,
 }
+
+/// A row on which an `ON DELETE` action has run in the commit that inserted it, with the assigned column
+/// unless the action deleted it. No write has its earlier state, so it is lost even if the delete is discarded.
+pub type InsertedChild = (RowId, Option<ColumnId>);
 
 impl WriteMetadata {
     /// Returns the operation index of the cell `column`, or with `None` of the whole write.
@@ -57,12 +63,21 @@ pub struct BulkRowMetadata {
     /// The referring columns that are written with their previous values, because they lead to
     /// another parent.
     pub rewritten_columns: Vec<ColumnId>,
+    /// See [`WriteMetadata::inserted_children`].
+    pub inserted_children: Vec<InsertedChild>,
 }
 
 impl Default for BulkRowMetadata {
     fn default() -> Self {
-        let (original_key, operation_indexes, rewritten_columns) = Default::default();
-        Self { kind: WriteKind::Edit, original_key, operation_indexes, rewritten_columns }
+        let (original_key, operation_indexes, rewritten_columns, inserted_children) =
+            Default::default();
+        Self {
+            kind: WriteKind::Edit,
+            original_key,
+            operation_indexes,
+            rewritten_columns,
+            inserted_children,
+        }
     }
 }
 
@@ -160,8 +175,10 @@ impl BulkRowMetadata {
         before: Option<&Row>,
         after: Option<&Row>,
     ) -> Option<RowWrite> {
-        let Self { kind, original_key, operation_indexes, rewritten_columns } = self;
-        let mut metadata = WriteMetadata { operation_indexes, ..WriteMetadata::default() };
+        let Self { kind, original_key, operation_indexes, rewritten_columns, inserted_children } =
+            self;
+        let mut metadata =
+            WriteMetadata { operation_indexes, inserted_children, ..WriteMetadata::default() };
         let delta = match before.zip(after) {
             Some((before, after)) if kind.is_reusing_key() => {
                 metadata.inserted_row = Some(table.encode_row(after));

@@ -266,6 +266,9 @@ impl Validator<'_> {
         if let Some(row) = &metadata.inserted_row {
             validate_encoded_row(table, key, row, true)?;
         }
+        for (row, _) in &metadata.inserted_children {
+            self.validate_origin_row(version, row)?;
+        }
         for parent in &metadata.parents {
             let index = parent.foreign_key_index;
             let foreign_key = table.foreign_keys.get(index as usize).ok_or_else(|| {
@@ -345,6 +348,9 @@ impl Validator<'_> {
         for entry in write.list_metadata(nodes) {
             let (key, entry) = entry.map_err(reject)?;
             [key].iter().chain(&entry.original_key).try_for_each(|key| validate_key(table, key))?;
+            for (row, _) in &entry.inserted_children {
+                self.validate_origin_row(version, row)?;
+            }
             for &column in &entry.rewritten_columns {
                 let index = validate_cell(table, column, &Value::Null)?;
                 require(!table.is_key_column(index), || {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_sql::{LinkedCells, OperationLog, OperationRecorder, RowSource};
-use anabranch_table::{RowId, Schema};
+use anabranch_table::{ForeignKey, ForeignKeyAction, RowId, Schema};
 use anabranch_tree::NodeStore;
 
 use super::Operation;
@@ -25,6 +25,7 @@ impl History {
     ) -> Result<()> {
         let (nodes, schema) = (self.get_nodes(), self.get_schema(branch, changeset.version)?);
         let mut recorder = OperationRecorder::new(nodes, &OperationLog::default());
+        let mut child_count = 0;
         for &(table, ref writes) in &changeset.tables {
             let is_released = log.get_released_tables().contains(&table);
             if let TableWrites::Bulk(write) = writes
@@ -42,6 +43,19 @@ impl History {
                     RowDelta::Delete(_) => recorder.record_release(table),
                     RowDelta::Update(_) if is_referenced => recorder.record_release(table),
                     _ => {}
+                }
+                for (row, column) in write.metadata.iter().flat_map(|it| &it.inserted_children) {
+                    let has_acted = |key: &&ForeignKey| match column {
+                        Some(column) => key.columns[0] == *column,
+                        None => key.on_delete == ForeignKeyAction::Cascade,
+                    };
+                    let keys = get_table(&schema, row.table)?.foreign_keys.iter();
+                    if let Some(key) = keys.filter(|it| it.parent_table == table).find(has_acted) {
+                        let parent = RowId { table, key: write.key.clone() };
+                        let action = LinkedCells::from_inserted_row(row, &key.columns, child_count);
+                        recorder.record_link(&LinkedCells::new(parent, Vec::new()), &action)?;
+                        child_count += 1;
+                    }
                 }
                 if let Some(source) = find_source(&write, is_released) {
                     recorder.record_source(&RowId { table, key: write.key.clone() }, &source)?;

@@ -1,6 +1,6 @@
 //! Reduces an operation log to the metadata of the net writes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anabranch_sql::{LinkedCells, OperationLog, RowSource};
 use anabranch_table::{
@@ -11,7 +11,10 @@ use anabranch_tree::{BufferedTree, LayeredTree, NodeStore};
 use itertools::Itertools;
 
 use crate::operation::DisjointSets;
-use crate::{BulkRowMetadata, History, INEXACT_OPERATION_INDEX, Result, WriteKind};
+use crate::{BulkRowMetadata, History, INEXACT_OPERATION_INDEX, InsertedChild, Result, WriteKind};
+
+/// The most children that one delete lists in [`BulkRowMetadata::inserted_children`].
+const MAX_INSERTED_CHILD_COUNT: usize = 1000;
 
 /// Returns, for each table, a tree with the [`BulkRowMetadata`] of the writes that lack the default.
 /// `log` leads from `start` to `end`.
@@ -46,8 +49,13 @@ pub(super) fn compute_metadata(
             builder.rewrite_references(child, foreign_key)?;
         }
     }
+    let mut inserted_children = BTreeMap::<_, BTreeSet<_>>::new();
     for link in log.list_links(nodes) {
         let [cause, action] = link?;
+        if let Some(child) = builder.find_inserted_child(&cause, &action)? {
+            let children = inserted_children.entry(cause.row.clone()).or_default();
+            children.extend((children.len() < MAX_INSERTED_CHILD_COUNT).then_some(child));
+        }
         if !builder.is_reassigned(&cause, &action)?
             && let Some(causes) = builder.list_parts(&cause, cause.columns.is_empty())?
             && let Some(actions) =
@@ -55,6 +63,9 @@ pub(super) fn compute_metadata(
         {
             builder.link_parts([causes, actions].concat())?;
         }
+    }
+    for (row, children) in inserted_children {
+        builder.edit_entry(&row, |entry| entry.inserted_children = Vec::from_iter(children))?;
     }
     builder.finish()
 }
@@ -239,6 +250,47 @@ impl<'a> MetadataBuilder<'a> {
         let entry = self.get_entry(&RowId { table: parent.id, key: holder.clone() })?;
         let source = entry.original_key.unwrap_or(holder);
         Ok(source != cause.row.key && self.get_entry(&action.row)?.kind == WriteKind::Edit)
+    }
+
+    /// Returns the row of `action` if the start lacks it, and it is as the delete `cause` has left it.
+    fn find_inserted_child(
+        &self,
+        cause: &LinkedCells,
+        action: &LinkedCells,
+    ) -> Result<Option<InsertedChild>> {
+        let child = self.find_synced_table(action.row.table);
+        let child = child.filter(|_| action.is_action && cause.columns.is_empty());
+        let Some(child) = child.filter(|_| self.find_synced_table(cause.row.table).is_some())
+        else {
+            return Ok(None);
+        };
+        if self.start.get_rows_tree(child.id).contains_key(self.nodes, &action.row.key)? {
+            return Ok(None);
+        }
+        let [before, after] = self.read_rows(&cause.row)?;
+        if before.is_none()
+            || (after.is_some() && self.get_entry(&cause.row)?.kind == WriteKind::Edit)
+        {
+            return Ok(None);
+        }
+        let row = RowId {
+            table: child.id,
+            key: action.linked_key.as_ref().unwrap_or(&action.row.key).clone(),
+        };
+        let cells = self.end.get_row(self.nodes, child.id, &row.key)?;
+        let is_null =
+            cells.is_none_or(|it| child.select_non_null_cells(&action.columns, &it).is_none());
+        let mut keys = child.foreign_keys.iter();
+        let key =
+            keys.find(|it| (it.parent_table, &it.columns) == (cause.row.table, &action.columns));
+        Ok(match key.map(|key| key.on_delete) {
+            Some(ForeignKeyAction::Cascade) => Some((row, None)),
+            Some(ForeignKeyAction::SetNull) if !is_null => None,
+            Some(ForeignKeyAction::SetNull | ForeignKeyAction::SetDefault) => {
+                Some((row, action.columns.first().copied()))
+            }
+            _ => None,
+        })
     }
 
     /// Returns whether `cause` has deleted the row of `action`, and that delete can have caused further actions.

@@ -62,6 +62,7 @@ fn create_bulk_write(
             original_key: None,
             operation_indexes,
             rewritten_columns,
+            ..BulkRowMetadata::default()
         };
         if metadata.is_some() && entry != BulkRowMetadata::default() {
             entries.push(Edit { key: key.0.clone(), value: Some(entry.to_bytes()) });

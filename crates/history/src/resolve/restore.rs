@@ -13,8 +13,8 @@ use crate::merge::{AmendedWrite, DecodedWrite, TargetHistory, WriteStatus};
 use crate::operation::{AUTOMATIC_OPERATION_FLAG, is_automatic_operation};
 use crate::stamp::{Stamp, find_heads};
 use crate::{
-    Amendment, AmendmentKind, Changeset, CommitId, HistoryError, Result, RowDelta, RowWrite,
-    WriteId, WriteKind, WriteMetadata, WriteTarget,
+    Amendment, AmendmentKind, Changeset, CommitId, HistoryError, InsertedChild, Result, RowDelta,
+    RowWrite, WriteId, WriteKind, WriteMetadata, WriteTarget,
 };
 
 /// The decision on one key or cell.
@@ -39,6 +39,8 @@ pub(super) struct RestoredWrite {
     delta: RowDelta,
     /// For an update that is a write to the key, its kind and [`WriteMetadata::inserted_row`].
     key_reuse: Option<Box<(WriteKind, Option<Bytes>)>>,
+    /// The children that stay lost although this delete is retracted.
+    inserted_children: Vec<InsertedChild>,
 }
 
 impl RestoredWrite {
@@ -50,7 +52,10 @@ impl RestoredWrite {
         let is_reusing_key = target.column.is_none() && matches!(delta, RowDelta::Update(_));
         let inserted_row = write.write.get_inserted_bytes();
         let key_reuse = is_reusing_key.then(|| Box::new((write.write.kind, inserted_row.cloned())));
-        Self { commit: write.stamp.id, amendment, is_contested: true, delta, key_reuse }
+        let metadata = write.write.metadata.iter().filter(|_| amendment == AmendmentKind::Retract);
+        let inserted_children = metadata.flat_map(|it| it.inserted_children.clone()).collect();
+        let commit = write.stamp.id;
+        Self { commit, amendment, is_contested: true, delta, key_reuse, inserted_children }
     }
 }
 
@@ -78,6 +83,10 @@ impl Restore {
                 AmendmentKind::Restore | AmendmentKind::Confirm => &mut report.kept,
             };
             ids.push(WriteId { commit: write.commit, target: target.clone() });
+            for (row, column) in write.inserted_children.iter().cloned() {
+                let target = WriteTarget { version: target.version, row, column };
+                ids.push(WriteId { commit: write.commit, target });
+            }
         }
     }
 

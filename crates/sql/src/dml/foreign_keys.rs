@@ -368,8 +368,9 @@ impl RowWriter<'_> {
             LinkedCells::new(parent, columns.unwrap_or_default()).trace(change.source.clone());
         let row = RowId { table: child.id, key: key.clone() };
         let source = self.operations.find_source(&row)?;
-        let action = LinkedCells { row, columns: foreign_key.columns.clone(), is_action: true }
-            .trace(source);
+        let action =
+            LinkedCells { is_action: true, ..LinkedCells::new(row, foreign_key.columns.clone()) }
+                .trace(source);
         match cause.zip(action) {
             Some((cause, action)) => self.operations.record_link(&cause, &action),
             None => Ok(()),

@@ -45,6 +45,9 @@ impl KeyCheck<'_> {
                 continue;
             };
             let Some(key) = self.find_parent_key(insert, index, foreign_key, parent) else {
+                if self.may_hide_other_parent([&insert.stamp, other], insert, foreign_key) {
+                    return Ok(false);
+                }
                 continue;
             };
             // No path shows whether a late commit has given a copy without lineage to another row.
@@ -74,6 +77,25 @@ impl KeyCheck<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// Returns whether `insert` has not recorded which row has the UNIQUE value that it refers to, and an
+    /// update of that reference lacks one of the two `authors`.
+    fn may_hide_other_parent(
+        &self,
+        authors: [&Stamp; 2],
+        insert: &DecodedWrite,
+        ForeignKey { columns, .. }: &ForeignKey,
+    ) -> bool {
+        let values =
+            insert.get_inserted_row().and_then(|it| self.table.select_non_null_cells(columns, it));
+        values.is_some()
+            && insert.write.metadata.as_ref().is_some_and(|it| it.lacks_parents)
+            && self.history.list_cell_writes().any(|update| {
+                update.is_effective()
+                    && update.column.is_some_and(|it| columns.contains(&it))
+                    && !authors.iter().all(|it| update.get_stamp().includes(it))
+            })
     }
 
     /// Returns the primary key of the row to which `insert` refers, unless it is NULL or not recorded.

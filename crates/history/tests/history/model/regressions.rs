@@ -137,6 +137,8 @@ super::pin_histories! {
         RESOLUTIONS 210792 [3, 13, 14, 16, 21, 23, 28, 41, 47, 49, 51, 52, 54, 64, 75, 77, 89, 90, 97, 104];
     branch_wins_after_the_cause_of_a_redirect_is_discarded:
         HOSTILE 10645 [9, 11, 12, 16, 26, 29, 31, 44, 45];
+    update_does_not_hide_different_parents_of_equal_bulk_inserts:
+        HOSTILE 409729 [7, 11, 16];
     cleanup_drops_an_equal_reinsert_whose_parent_has_another_key:
         HOSTILE 71452 [3, 13, 19, 26, 35, 37, 38, 44, 48];
     insert_does_not_join_a_row_whose_older_delete_is_discarded:

@@ -152,25 +152,34 @@ impl WriteCheck<'_> {
     ) -> Result<bool> {
         Ok(write.1.stamp.descends_from(graft)
             && (!self.is_acknowledged(graft, write)?
-                || self.has_source_omitted_writes(graft, version)?)
+                || self.has_source_omitted_writes(write, graft, version)?)
             && !self.has_pulled_barrier(write.1, version)?)
     }
 
-    /// Returns whether `graft` replaces a commit of a merged remote branch on which `version` was still
-    /// deliverable. That branch has accepted the later writes together with the omitted ones.
-    fn has_source_omitted_writes(&self, graft: &Stamp, version: SchemaVersion) -> Result<bool> {
+    /// Returns whether the remote branch that has brought `graft`, or the one that has accepted `write`, began
+    /// while `version` was still deliverable. It has then accepted the later writes together with the omitted ones.
+    fn has_source_omitted_writes(
+        &self,
+        write: TableWrite,
+        graft: &Stamp,
+        version: SchemaVersion,
+    ) -> Result<bool> {
         let (reader, first_position) = (self.rows.reader, self.entry.first_position);
         let mut commits = self.entry.list_stamped_commits();
         let header = commits.find(|it| it.1.is_header() && it.0.descends_from(graft));
         let header = header.filter(|_| graft.position >= first_position);
-        let Some(source) = header.map(|it| it.0.sequence.first).or(graft.sequence.source) else {
-            return Ok(false);
-        };
-        let first_header = match source.checked_sub(first_position) {
-            Some(index) => self.entry.commits[index as usize].commit.clone(),
-            None => reader.branch.get_commit_at(reader.nodes, source)?,
-        };
-        Ok(self.is_after_barrier(&first_header, version)? == Some(false))
+        let graft_source = header.map(|it| it.0.sequence.first).or(graft.sequence.source);
+        let write_source = self.find_accepting_header(write)?.map(|it| it.sequence.first);
+        for source in graft_source.into_iter().chain(write_source) {
+            let first_header = match source.checked_sub(first_position) {
+                Some(index) => self.entry.commits[index as usize].commit.clone(),
+                None => reader.branch.get_commit_at(reader.nodes, source)?,
+            };
+            if self.is_after_barrier(&first_header, version)? == Some(false) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns whether the author of the incoming `write` had pulled the entry that made the commits of

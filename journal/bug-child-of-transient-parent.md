@@ -25,7 +25,9 @@ Appending a log to another looks up both rows of each link in the start's tree. 
 ## What stays open
 
 A child that the commit of the delete has itself inserted stays as the action left it: absent after `CASCADE`, and without its reference after `SET NULL`.
-The commit has no write with the earlier state, so no amendment can restore it. None of these options was built.
+The commit has no write with the earlier state, so no amendment can restore it. That was silent, and is now listed: the delete records up to 1,000 such children,
+and a choice that discards it reports them. The rows below a listed row are not listed. A first version named a child by its key at the start of a transaction, which depended on how the
+statements were grouped. A link now keeps the key that the row had when the action ran. None of these options to restore the child was built.
 
 | Option | Drawback |
 |---|---|
@@ -36,4 +38,4 @@ The commit has no write with the earlier state, so no amendment can restore it. 
 ## Tests
 
 `merge/restored_grandparent_lacks_child_of_transient_parent` and `a_cascade_continues_through_a_parent_that_its_commit_has_inserted`.
-`merge/restored_parent_lacks_child_that_its_delete_inserted` is an expected failure.
+`merge/restored_parent_lacks_child_that_its_delete_inserted` is an expected failure, and `merge/losing_delete_lists_children_that_its_commit_inserted` has the listing.

@@ -17,14 +17,14 @@ The first guess for 1162 was the same gap of the oracle as in 385.
 
 ## Further seeds
 
-Of the seeds 2,000 to 7,999, 15 differ. They have no test.
+Of the seeds 2,000 to 7,999, 15 differed. Only the last two have a test.
 
 | Seeds | Difference |
 |---|---|
 | 2544, 3905, 5047, 5381, 6424, 6845, 7003, 7839 | The engine has a further conflict. Not diagnosed |
 | 2030, 3962, 7202 | The oracle lacks the rule that an update supersedes an equal insert which its author did not have |
-| 2287, 5593 | The oracle calls a collapsed row moved although one of its author's sources remains. 3694 has such a migration too, but was not diagnosed |
-| 6707 | A late update of a table that a migration drops is accepted without a conflict. Not diagnosed |
+| 2287, 5593 | The oracle calls a collapsed row moved although one of its author's sources remains. |
+| 3694, 6707 | [Errors of the oracle](merge-oracle.md#where-the-rules-changed), since corrected and pinned |
 
 This oracle also accepts further conflicts on keys that were amended, changed or used for several rows, about a quarter of all conflicts. It has no rules for those keys.
 Most are `existence` conflicts after a revert. The oracle of `model` has those rules, but only one schema.

@@ -21,6 +21,9 @@ A merge succeeded, and a child had another parent than its author meant, or a la
 | Hostile 37256 | A late commit reopened an issue, so that a cleanup kept a link. The link had no incoming write, and passed to another parent through a newer swap | A reference is also checked if its base value is new |
 | Hostile 35656, 26519 and 35449 | A late commit gave a note another parent, which took the former parent's content key or which a cleanup dropped. The computed cell was unchanged, so a newer update overwrote it | An unseen older update of a reference conflicts with a newer update, whatever the migration computes |
 | Hostile 300311 | A merged log counted as having accepted a reference although its cleanup had dropped the child, which a late commit of the other log had kept | That log must have had every write to the older versions |
+| Hostile 75029 | An insert joined an equal older row that its author had deleted, after that delete was discarded. Within one version this conflicts | Such a row is no late insert |
+| Resolutions 210792 | A bulk child records no parent, and its conservative test missed that one of the parent's joined inserts was discarded | It calls `has_lost_joined_insert` too |
+| Hostile 409729 | Two equal bulk inserts meant different rows by one UNIQUE value, and an update of one superseded both | They conflict if an update of that reference lacks one of them |
 | Hostile 202405 | Two equal inserts referred to different ranked copies, and an update of one superseded both references | Such inserts conflict if an author may lack a late commit |
 
 The oracle had shared the error of hostile 35656. Its rule for converted references had been copied from the engine, and only the checker, which follows tokens, objected.

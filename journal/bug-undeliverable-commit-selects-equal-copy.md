@@ -27,6 +27,9 @@ A test of that fix found a third case. A remote branch had both the commit and t
 had acknowledged it, although together with the omitted writes. The exemption no longer applies if the graft comes from a branch that started before the retirement.
 Removing it altogether was rejected on paper: every branch that starts later would conflict over grafts whose writes it never had.
 
+A further case was inferred from that fix, and then reproduced: a clone had delivered the graft to `main`, so the graft did not tell which branch had the commit. The branch that has accepted
+the write now counts too (`migration/graft_on_main_exempts_update_of_remote_branch`). A branch that began before the retirement therefore conflicts even if it has only the graft.
+
 ## Cost
 
 Only a branch with grafts runs the check. It looks up the entry that each incoming commit has pulled, and reads the later entries only if they have a graft and that commit has unpulled ancestors.

@@ -75,6 +75,18 @@ These corrections followed from minimizing every history that differed. In each,
 | Two equal children refer to a late insert and to the equal newer one that it joins (resolutions 201750, with 130 actions) | Those are the same parent |
 | A `MAX` write is reverted, a lower one follows, and the revert is reverted (resolutions 19793) | The later write stands. The checker had taken the two for concurrent |
 
+Five more corrections closed histories that the oracle stopped and the engine merged. The engine did not change for them. Each is pinned, and must pass the comparison of rows.
+
+| Counterexample | Why the oracle was wrong |
+|---|---|
+| A choice keeps a renumbered row against a concurrent revert (hostile 200306 and 201379, with 130 actions), or repeats the retraction of an insert whose copy it keeps (201175) | Rule 6 concerns concurrent commits. The choice descends from the revert and lists the row as kept, and the retraction reverts nothing. The rule now counts the instances in effect. It thereby resembles the engine's, so only the checker, which is unchanged here, is independent |
+| A restore names other writes of a key on which one side has reverted a delete (resolutions 210166, with 130 actions) | "Nothing returns implicitly", but the oracle's restore put that delete back into effect. The checker already had it as discarded |
+| Late commits insert a dropped link again with equal values, and a choice gives its parent another key (hostile 71452) | A dropped row may have the values of the publication. The oracle looked for it by its key or its insert, and both had changed. It now also compares the source, and the checker compares the cells, whose references are tokens |
+| A late commit changes a row's key at one version, and the next migration gives it its former key (generated 3694) | "A migrated row is the same row as its source". The update reaches that row under the key that its author saw, as `update_stays_with_a_row_whose_key_differs_only_at_an_intermediate_version` shows |
+| A choice accepts that a migration drops a row, and the older write of that row is pushed with it (generated 6707) | The user had accepted and been shown that loss, under the row's newer version. The oracle matched acceptances only by version and key |
+
+One correction made the oracle stricter: the delete of a ranked copy conflicts with an older change of that copy's key (rankings 2241).
+
 ## Testing the window
 
 With each extension of [the guard's window](guard-window.md) switched off, the first four generators noticed nothing in 600 histories. Their clones sync rarely, so the window
@@ -111,6 +123,6 @@ discarded it, so every amended update is now checked. In seed 15095 a move count
 
 ## What it does not compare
 
-The engine may report a conflict that the oracle lacks only under a conservative rule, and each is counted. Two cases are not generated: a ranking behind a converted key, for which
-the engine keeps a copy that the rules would replace, and a branch that takes a cleanup before `main` has merged it, which the engine checks only at that merge. A choice that
+The engine may report a conflict that the oracle lacks only under a conservative rule, and each is counted. One case is not generated:
+a branch that takes a cleanup before `main` has merged it, which the engine checks only at that merge. A choice that
 accepts a dropped row is run, but not continued.

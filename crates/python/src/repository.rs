@@ -93,6 +93,17 @@ impl Repository {
         })
     }
 
+    fn get_directory(&self) -> std::ffi::OsString {
+        self.0.get_directory().into()
+    }
+
+    /// Returns whether the clone pulls from a mirror in a shared store, which a fetch daemon can follow.
+    fn has_shared_mirror(&self, python: Python) -> PyResult<bool> {
+        self.run(python, |repository| {
+            Ok(repository.get_daemon_target()?.is_some_and(|target| target.branch.is_some()))
+        })
+    }
+
     fn connect(&self, python: Python) -> PyResult<Connection> {
         self.run(python, |repository| repository.connect_sql().map(Connection::new))
     }

@@ -30,6 +30,8 @@ def cluster(tmp_path_factory):
     report = run_command("cluster", "up", "--data", directory, "--nodes", 1)
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("ANABRANCH_TOKEN", report["token"])
+        # pytest keeps the stores, so their daemons would outlive it.
+        patch.setenv("ANABRANCH_DAEMON_IDLE_TIMEOUT", "20s")
         yield report
     run_command("cluster", "down", "--data", directory)
     for node in report["nodes"]:

@@ -1,11 +1,14 @@
 """Syncs, claims, migrations and the change feed."""
 
+import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import anabranch
+from conftest import run_command
 
 TAKE_ISSUE = """UPDATE issues SET owner = ?
     WHERE id = (SELECT id FROM issues WHERE owner IS NULL ORDER BY id LIMIT 1) RETURNING id"""
@@ -109,3 +112,17 @@ def test_waits_end_with_a_commit_that_another_thread_makes(database, connection)
         timer.start()
         assert wait()["pulled_commit_count"] == 1
         timer.join()
+
+
+def test_sync_on_a_shared_store_starts_its_fetch_daemon(database, monkeypatch):
+    binary_directory = os.path.dirname(os.path.abspath(os.environ["ANABRANCH_BINARY"]))
+    monkeypatch.setenv("PATH", binary_directory, prepend=os.pathsep)
+    connection = database.clone("clone", store=database.directory / "store")
+    connection.sync()
+    daemon_command, deadline = ("-C", database.directory / "clone", "daemon"), time.time() + TIMEOUT
+    try:
+        while not run_command(*daemon_command, "status").get("branches"):
+            assert time.time() < deadline
+            time.sleep(0.01)
+    finally:
+        run_command(*daemon_command, "stop")

@@ -10,6 +10,7 @@ from typing import Any, Literal, NamedTuple, TypedDict, cast, final
 
 from . import _native
 from ._cursor import Cursor, list_parameters
+from ._daemon import renew_daemon
 from ._errors import Error, InterfaceError, UsageError
 from ._feed import Watcher, wait_until
 
@@ -88,8 +89,9 @@ class Connection:
     in the clone, `create_commit` records them in the history, and `sync` delivers them.
     """
 
-    def __init__(self, repository: _native.Repository, autocommit: bool) -> None:
+    def __init__(self, repository: _native.Repository, settings: Settings, autocommit: bool) -> None:
         self.autocommit = autocommit
+        self._settings = settings
         self._handles: _Handles | None = _Handles(repository, repository.connect(), os.getpid())
 
     @property
@@ -257,7 +259,9 @@ class Connection:
                 f"{method_name} cannot run in a transaction; "
                 "call create_commit, commit or rollback first"
             )
-        return self._get_handles()
+        handles = self._get_handles()
+        renew_daemon(handles.repository, self._settings.token, self._settings.ca_file)
+        return handles
 
 
 def _create_settings(
@@ -287,12 +291,12 @@ def connect(
     key = (os.getpid(), path, settings)
     if (repository := _repositories.get(key)) is not None:
         try:
-            return Connection(repository, autocommit)
+            return Connection(repository, settings, autocommit)
         except Error:
             # The directory may hold another clone by now.
             _repositories.pop(key, None)
     repository = _repositories.setdefault(key, _native.Repository.open(path, settings))
-    return Connection(repository, autocommit)
+    return Connection(repository, settings, autocommit)
 
 
 def clone(
@@ -318,4 +322,4 @@ def clone(
     path, request = os.path.realpath(directory), CloneSettings(lazy, ephemeral, store, branch, name)
     repository = _native.Repository.clone_from(url, path, request, settings)
     _repositories[os.getpid(), path, settings] = repository
-    return Connection(repository, autocommit)
+    return Connection(repository, settings, autocommit)

@@ -43,8 +43,12 @@ pub(super) fn record_push_outcome(
     batch: &[PendingCommit],
     reply: &SyncReply,
 ) -> Result<()> {
+    // After a refusal the commits stay in doubt, so a later request asks again.
+    if !matches!(reply.push_status, Some(PushStatus::Accepted(_))) {
+        return Ok(());
+    }
     exchange.unpulled_resolution_count += report_resolutions(exchange, &reply.resolutions)?;
-    if exchange.is_reported && matches!(reply.push_status, Some(PushStatus::Accepted(_))) {
+    if exchange.is_reported {
         let ids = Vec::from_iter(batch.iter().map(|pending| pending.commit.id()));
         exchange.update.state.delivery.record_report(&exchange.remote.upstream, &ids);
     }

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::EntryReference;
+use anabranch_history::{CommitId, EntryReference};
 use anabranch_table::{ChainHash, SchemaVersion};
 use itertools::Itertools;
 
@@ -67,6 +67,8 @@ pub(super) struct Exchange<'a> {
     pub has_discarded_claim: bool,
     /// The commits that the remote has made for the clone's policy, and that no pull has brought yet.
     pub unpulled_resolution_count: u64,
+    /// The commits of the remote's resolutions that `report` has.
+    pub reported_resolutions: BTreeSet<CommitId>,
     /// Whether the caller shows the report, so that it can have the resolutions of earlier pushes.
     pub is_reported: bool,
 }
@@ -92,6 +94,7 @@ impl<'a> Exchange<'a> {
             has_seen_change: false,
             has_discarded_claim: false,
             unpulled_resolution_count: 0,
+            reported_resolutions: BTreeSet::new(),
             is_reported: false,
         })
     }

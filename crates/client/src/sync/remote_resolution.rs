@@ -77,9 +77,9 @@ pub(super) fn report_missed_resolutions(exchange: &mut Exchange) -> Result<()> {
 
 /// Adds those of `resolutions` to the report that it lacks, and returns their number.
 fn report_resolutions(exchange: &mut Exchange, resolutions: &[Commit]) -> Result<u64> {
-    let (Exchange { update, report, .. }, mut added_count) = (exchange, 0);
+    let (Exchange { update, report, reported_resolutions, .. }, mut added_count) = (exchange, 0);
     for commit in resolutions {
-        if report.acknowledged_commits.contains(&commit.id()) {
+        if !reported_resolutions.insert(commit.id()) {
             continue;
         }
         let writes = WriteReport::from_plain_resolution(commit);

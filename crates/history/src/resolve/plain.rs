@@ -177,7 +177,9 @@ impl History {
             }
             let entry = branch.find_entry_at(nodes, position)?;
             searched_position = entry.get_end_position();
-            resolutions.extend(entry.find_plain_resolution(|id| ids.contains(&id)).cloned());
+            // The push can have the resolution of an earlier one, if the clone has merged it since.
+            let find = |ids: &[CommitId]| entry.find_plain_resolution(|id| ids.contains(&id));
+            resolutions.extend(find(earlier_ids).or_else(|| find(&ids[..commits.len()])).cloned());
         }
         Ok(resolutions)
     }

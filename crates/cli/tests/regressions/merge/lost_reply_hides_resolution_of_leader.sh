@@ -32,3 +32,4 @@ assert_one_of "$(count_listed_writes reset "reset HEAD~1")" 1
 assert_one_of "$(count_listed_writes discard "reset --hard HEAD~1")" 1
 assert_one_of "$(count_listed_writes merge "merge origin/main")" 1
 assert_one_of "$(count_listed_writes pull pull)" 1
+assert_one_of "$(count_listed_writes policy "merge origin/main" "sync --on-conflict theirs")" 1

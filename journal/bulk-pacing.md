@@ -97,7 +97,8 @@ The disk grants a quota every 100 ms, and for reads and writes separately. Once 
 | **80% of the rate of the last half second in which transfers stalled** | Kept, with a probe for more after 1 to 60 s |
 
 In the simulation in `rate_control.rs`, transfers get 83% of the quota, and a sync would wait more than 5 ms during 0.35% of the time. A disk that stalls for half a
-second in every 20 keeps 82% of its throughput. Three other sources of bursts had to join the limit:
+second in every 20 keeps 82% of its throughput. On the capped machine, beside a rekey of 60 million rows, writes held at 103 to 109 MB/s, and the
+`fdatasync` calls of a sync took 1.6 to 2.6 ms together on average. Three other sources of bursts had to join the limit:
 
 - A checkpoint's `fdatasync` wrote the segment's whole index, up to 8 MB, at once. A throttled thread now sends the dirty pages in parts first.
 - The collector and the compaction read scattered chunks. With the 256 KiB windows of bulk threads they would read the whole store, so they read only the

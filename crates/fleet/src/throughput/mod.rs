@@ -345,7 +345,7 @@ impl Benchmark<'_> {
         let seconds = convert_to_seconds(end_time - start_time);
         let compute_cost = |(after, before): (Usage, Usage)| NodeCost {
             cpu_microseconds_per_push: (after.cpu_seconds - before.cpu_seconds) * 1e6 / push_count,
-            written_megabytes_per_second: after.written_bytes.saturating_sub(before.written_bytes)
+            dirtied_megabytes_per_second: after.written_bytes.saturating_sub(before.written_bytes)
                 as f64
                 / 1e6
                 / seconds,

@@ -33,8 +33,9 @@ pub struct ThroughputReport {
 #[derive(Serialize)]
 pub struct NodeCost {
     pub cpu_microseconds_per_push: f64,
-    /// Zero if the node's data is in memory.
-    pub written_megabytes_per_second: f64,
+    /// An upper bound of the disk writes, because the kernel counts a whole large folio for each append
+    /// to the Raft log. Zero if the node's data is in memory.
+    pub dirtied_megabytes_per_second: f64,
     pub peak_resident_mib: u64,
 }
 
@@ -52,10 +53,10 @@ impl std::fmt::Display for ThroughputReport {
         for (index, node) in self.nodes.iter().enumerate() {
             writeln!(
                 formatter,
-                "{}: {:.0} µs of CPU for a push, {:.1} MB written a second, at most {} MiB",
+                "{}: {:.0} µs of CPU for a push, {:.1} MB dirtied a second, at most {} MiB",
                 if index == 0 { "Leader" } else { "Follower" },
                 node.cpu_microseconds_per_push,
-                node.written_megabytes_per_second,
+                node.dirtied_megabytes_per_second,
                 node.peak_resident_mib
             )?;
         }

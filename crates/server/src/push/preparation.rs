@@ -42,6 +42,8 @@ const SHORT_WORK: (u64, u64) = (96 << 10, 2 << 10);
 const MAX_LAG_COMMIT_COUNT: u64 = 16;
 /// The most passes before a submission. They also end when the lag stops shrinking.
 const MAX_PASS_COUNT: usize = 8;
+/// A smaller group is merged on one thread, so that it does not wait for the pool.
+const POOLED_PUSH_COUNT: usize = 8;
 const MAX_SUBMISSION_COUNT: usize = 5;
 
 /// The pushes to a branch that wait while a group is prepared and merged.
@@ -317,7 +319,11 @@ impl Preparer {
         let commit_count = commit_count.min(MAX_GROUP_COMMIT_COUNT) as u64;
         let budget = Arc::new(WorkBudget::new(SHORT_WORK.0 + SHORT_WORK.1 * commit_count));
         let nodes = self.storage.get_nodes().with_budget(&budget);
-        let preparation = prepare(&self.storage.history.with_nodes(&nodes));
+        let history = self.storage.history.with_nodes(&nodes);
+        let preparation = match group.pushes.len() >= POOLED_PUSH_COUNT {
+            true => rayon::scope(|_| prepare(&history)),
+            false => prepare(&history),
+        };
         Ok((!budget.is_exceeded()).then_some(preparation))
     }
 

@@ -39,8 +39,6 @@ ran with cold caches, it took 12 to 16 ms, and pushes took up to 0.8 s on averag
 1.9 ms with it, but the machine's load differed between the two runs. With 300 pushes the medians were equal, because a small database's
 internal nodes are soon cached anyway. It needs the comparison at 60 million rows.
 
-The reads of one push are still serial, and the disk's request rate bounds the pushes: the nodes read 1,400 to 2,200 times a second in that run.
-
 ## Restart, disk writes and memory
 
 A follower that was killed at 555 pushes a second on 3 million rows served again after 6.5 s. **Wrong guess:** I blamed the log. It had no
@@ -49,3 +47,17 @@ of a large branch. Replaying about 9,000 entries on 1.2 million rows took 1.8 s,
 
 An edit frees the written nodes of its own tree. Old versions, idle branches and the leader's staged run therefore kept theirs for ever, and no checkpoint
 wrote the staged run at all. A checkpoint now frees them. I found this by reading, and did not measure it by itself.
+
+**The counter of written bytes misleads.** `write_bytes` in `/proc` gave 37 to 43 MB a second at 555 pushes a second on 3 million rows. It counts a whole
+folio for each append to the Raft log, and the zeros of a segment create folios of 256 KiB. In a small program, 200 appends counted 256 KiB each while their
+block requests had 4 to 8 KiB. Runs with few syncs counted 6 to 8 MB a second, and the disks of the run with 60 million rows wrote 8 to 22.
+With `cache_mib = 64` and `checkpoint_mib = 256`, the leader's peak memory in three runs of about a minute was 632 to 741 MiB. No longer run was made.
+
+## What is left
+
+- The reads of one push are serial, and the disk's request rate bounds the pushes. At 60 million rows the nodes read 1,400 to 2,200 times a second.
+- One cold push defers its whole batch. On a machine with a load average above 200, where batches had 15 pushes, 12,351 deferrals occurred among 30,600 pushes, and the
+  leader reached only 409 a second. Letting a large batch read the disk would avoid the second merge, but stall the others again. Neither that nor
+  deferring only the cold pushes has been tried.
+- When every push is late, they pass through one queue. At 555 a second on eight busy cores their median was 38 ms, against 13 ms when rounds merged them, in one run each.
+  Groups of eight or more have used the thread pool since.

@@ -38,7 +38,7 @@ pub fn run_demo(options: &DirectoryOptions, product: &Product) -> Result<bool> {
          Version 2 rekeys the events and \
          version 3 counts comments; each clone upgrades after its own delay",
     );
-    run_beside_workload(&host, |start_time| {
+    let has_shown_refusal = run_beside_workload(&host, |start_time| {
         sleep_until(start_time + duration / 4)?;
         let refusal = retry_until(start_time + duration / 2, 500 * MILLISECOND, || {
             describe_first_refusal(&host.config)
@@ -46,11 +46,12 @@ pub fn run_demo(options: &DirectoryOptions, product: &Product) -> Result<bool> {
         refusal.iter().for_each(|description| progress.print_message(description));
         sleep_until(start_time + duration * 5 / 8)?;
         cluster.restart_leader(duration / 8, progress)?;
-        if refusal.is_err() {
-            progress.print_message(describe_first_refusal(&host.config)?);
-        }
-        Ok(())
+        Ok(refusal.is_ok())
     })?;
+    // The switch waits for the stores' builds, which a busy machine delays.
+    if !has_shown_refusal {
+        progress.print_message(describe_first_refusal(&host.config)?);
+    }
 
     progress.print_message("Checking every recorded answer, and replaying the run in SQLite\n");
     let mut report = check_local_run(&host.config, &client, false)?;

@@ -1,42 +1,42 @@
 # Open differences between the engine and the oracle of the merge rules
 
-[The oracle](merge-oracle.md) and the engine differ in 54 of 100,000 seeded histories at commit cd1f9e89. The goal was none. At commit 7c78e0cb they differed in 180 of the first 64,000 below,
-and the engine missed a conflict in 74 of those. `EXPECTED_FAILURES` in `crates/history/tests/history/model/mod.rs` pins samples, and a test requires that each still fails.
+[The oracle](merge-oracle.md) and the engine differ in 14 of 30,000 fresh hostile histories. The goal was none. In each of them the engine stops, and no search of the present code has found a missed conflict.
+`EXPECTED_FAILURES` in `crates/history/tests/history/model/mod.rs` pins samples, and a test requires that each still fails.
 
 | Generator | Seeds | Missed conflict or other rows | The newest side cannot win | False conflict |
 |---|---|---|---|---|
-| Hostile operations | 0 to 35,999 | 0 | 18 | 6 |
-| Repeated resolutions | 0 to 19,999 | 0 | 5 | 1 |
-| Tracker operations | 0 to 4,999 | 0 | 0 | 0 |
-| Identical inserts | 0 to 2,999 | 0 | 0 | 0 |
-| Short windows | 0 to 19,999 | 0 | 1 | 3 |
-| Late moves | 0 to 15,999 | 0 | 18 | 2 |
-| Hostile operations, not run before | 300,000 to 309,999 | 3 | 8 | 2 |
+| Hostile operations | 422,000 to 451,999 | 0 | 8 | 6 |
+| Rankings | 3,000 to 6,999 | 0 | 43 [stops](proving-sources.md#cost-and-limits) | 0 |
+| Late moves | 100,000 to 100,999 | 0 | 0 | 0 |
+| Repeated resolutions | 100,000 to 100,999 | 0 | 0 | 1 |
 
-The fixes were made with most seeds of the first six rows, so only the last row estimates what remains. Two of its three missed conflicts have since been fixed.
-Histories of 130 actions fail more often than these of 50. Their last search preceded most of the fixes.
+No fix was made with these seeds. Half of the rankings ran before the last fix of equal bulk inserts. Histories of 130 actions fail more often than these of 50, and were not searched again.
 
-## Missed conflicts
+## Earlier searches
 
-| Hostile seed | What happens |
-|---|---|
-| 307196 | In one batch of bulk commits, a late insert gives a ranked copy to another row, and a reference follows it. This misplaces a reference |
-| 71452, 75029, and with 130 actions 200306, 201175, 201379, 210166 and 210792 | The oracle stops, and the engine merges. They involve a row that is dropped either way, equal inserts, or a moved `KEEP` row. Those that a model read lose no write, but the checker has not confirmed that |
+| Code | Seeds | Missed conflict or other rows | The newest side cannot win | False conflict |
+|---|---|---|---|---|
+| Commit cd1f9e89 | 100,000 of six generators, with which its fixes were made | 0 | 42 | 12 |
+| Commit cd1f9e89 | Hostile 300,000 to 309,999 | 3 | 8 | 2 |
+| From commit b46ec1d5 on | Hostile 400,000 to 421,999 | 1 | 8 | 10 |
 
-Ranked copies have no lineage, so each of their rules is an approximation, and every search has found another case. Recording their sources would close the class.
+Ranked copies caused the three misses, and now [need a proof](proving-sources.md). The last miss was [another bug](bug-guard-misses-passed-references.md), hostile 409729. So a search of this size can still find one.
+
+Of seven histories that the oracle stopped and the engine merged, two were bugs of the engine (hostile 75029 and resolutions 210792). Five were [errors of the oracle](merge-oracle.md#where-the-rules-changed).
 
 ## Explicit differences
 
-- **The newest side cannot win.** That is `ours` in a pull or `theirs` in a branch merge, and `theirs` finished every sync. All 42 stop at a key that "may belong to another row because of a
-  late commit". That conservative rule can still apply after the losing side's writes are discarded.
-- **False conflicts.** Eight are losses in a migration, which only a reordered log reports. Three follow a late delete or key change among identical `KEEP` rows. In resolutions seed 17702 two equal
-  updates conflict although only one read the cell, which is not diagnosed.
+- **The newest side cannot win.** That is `ours` in a pull or `theirs` in a branch merge, and `theirs` finished every sync. Those that were read stop at a key that "may belong to another row because of a
+  late commit", after the losing side's writes are discarded. The winning side had accepted the write in a state that no commit records. For a remote branch its last header stands for that state, which
+  ended hostile 10645. A clone has no such record, because it does not check its own reverts against late commits.
+- **False conflicts.** Most are losses in a migration, which only a reordered log reports. Those of the others that were read follow a late delete or key change among identical `KEEP` rows. In resolutions seed 17702 two equal
+  updates conflict although only one read the cell, which is not diagnosed. The fresh ones were not read.
 
-The 100,000 histories made 300,978 merges that needed a choice. The conservative rules added these conflicts: 4,605 for a dropped row, 429 for a late key redirect, 59 for a reused source, 58 for a
-bulk write, 45 for a computed reference and 2 for equal inserts that refer to a copy without lineage.
+The 30,000 histories made 101,180 merges that needed a choice. The conservative rules added these conflicts: 1,672 for a dropped row, 172 for a late key redirect, 32 for a bulk write, 16 for a reused source and
+16 for a computed reference.
 
 ## The size of the merge
 
-The sources of `history` were to shrink from 23,737 lines to 20,000, and have grown to more than 26,000. Three candidates for deletion were read, and none was redundant. The redirects of references are the
+The sources of `history` were to shrink from 23,737 lines to 20,000, and have grown to more than 28,000. Three candidates for deletion were read, and none was redundant. The redirects of references are the
 only evidence for bulk writes and for commits of release 0.2.0. The value rules for provisional and resolving writes keep the rows of old logs. The shortcuts for counters and rebased rows bound the cost of a push.
-No removal was run against the tests, except that of [the window's extensions](merge-oracle.md#testing-the-window).
+Two removals were run against the tests, and both failed: that of [the window's extensions](merge-oracle.md#testing-the-window), and that of [the trials for copies](proving-sources.md#wrong-guesses-and-failed-attempts).

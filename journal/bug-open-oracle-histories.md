@@ -10,7 +10,7 @@
 | Late moves | 100,000 to 100,999 | 0 | 0 | 0 |
 | Repeated resolutions | 100,000 to 100,999 | 0 | 0 | 1 |
 
-No fix was made with these seeds. Half of the rankings ran before the last fix of equal bulk inserts. Histories of 130 actions fail more often than these of 50, and were not searched again.
+No fix was made with these seeds. A quarter of the rankings ran before the last fix of equal bulk inserts. Histories of 130 actions fail more often than these of 50, and were not searched again.
 
 ## Earlier searches
 
@@ -18,7 +18,7 @@ No fix was made with these seeds. Half of the rankings ran before the last fix o
 |---|---|---|---|---|
 | Commit cd1f9e89 | 100,000 of six generators, with which its fixes were made | 0 | 42 | 12 |
 | Commit cd1f9e89 | Hostile 300,000 to 309,999 | 3 | 8 | 2 |
-| From commit b46ec1d5 on | Hostile 400,000 to 421,999 | 1 | 8 | 10 |
+| From commit b46ec1d5 on | Hostile 400,000 to 421,999 | 1 | 8 | 9 |
 
 Ranked copies caused the three misses, and now [need a proof](proving-sources.md). The last miss was [another bug](bug-guard-misses-passed-references.md), hostile 409729. So a search of this size can still find one.
 

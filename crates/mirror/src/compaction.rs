@@ -18,8 +18,9 @@ use crate::mismatch::reject_wrong_rows;
 use crate::tail::Tail;
 use crate::{Mirror, MirrorError, MirrorStore, Mirrors, Result, VersionRange, Warning};
 
-/// The time that another process's compaction gets for each edit, before it is taken as paused.
-const EDIT_TIMEOUT: Duration = Duration::from_micros(100);
+/// The time that another process's compaction gets for each edit, before it is taken as paused. One on
+/// a throttled disk with a cold page cache takes 200 µs.
+const EDIT_TIMEOUT: Duration = Duration::from_millis(1);
 const POLL_INTERVALS: std::ops::RangeInclusive<Duration> =
     Duration::from_millis(1)..=Duration::from_millis(50);
 /// The time from a failed background compaction to the next.

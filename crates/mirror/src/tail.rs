@@ -10,8 +10,12 @@ use serde::{Deserialize, Serialize};
 use crate::MirrorStore;
 use crate::hint_file::HintFile;
 
-/// A tail may grow to this multiple of the size and the age at which its compaction is due.
-const MAX_FACTOR: u32 = 2;
+/// A tail may grow to this multiple of the size and the age at which its compaction is due. Only a
+/// compaction that has stopped gets that far behind. Pulls that took over from a slow one would
+/// saturate the disk with the same work.
+const MAX_FACTOR: u32 = 20;
+/// A pull without a fetch daemon starts a tail of less than this multiple.
+const MAX_INITIAL_FACTOR: u64 = 2;
 
 /// The edits and the bytes that count as one commit. Reads pay for those, whatever the commits.
 const EDITS_PER_COMMIT: u64 = 10;
@@ -20,7 +24,7 @@ const BYTES_PER_COMMIT: u64 = 2048;
 /// When the tail of a mirror is compacted and verified.
 ///
 /// A fetch daemon starts that in the background at either limit. A pull does it itself rather than
-/// leave a tail of twice that size or age.
+/// leave a tail of 20 times that size or age.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TailPolicy {
     /// The number of commits. A large one counts as several. With 0, every pull verifies its rows.
@@ -38,9 +42,9 @@ impl Default for TailPolicy {
 }
 
 impl TailPolicy {
-    /// Returns whether a tail of `commit_count` commits can be within the limits.
+    /// Returns whether a pull may start a tail of `commit_count` commits that no fetch daemon follows.
     pub(crate) fn admits_commits(&self, commit_count: u64) -> bool {
-        commit_count < self.commit_count.saturating_mul(MAX_FACTOR.into())
+        commit_count < self.commit_count.saturating_mul(MAX_INITIAL_FACTOR)
     }
 
     /// Returns whether a background compaction of `tail` should start.
@@ -50,7 +54,8 @@ impl TailPolicy {
 
     /// Returns whether a mirror with `tail` must not be published.
     pub(crate) fn is_exceeded(&self, tail: &Tail) -> bool {
-        !self.admits_commits(tail.commit_count) || tail.age >= self.age.saturating_mul(MAX_FACTOR)
+        tail.commit_count >= self.commit_count.saturating_mul(MAX_FACTOR.into())
+            || tail.age >= self.age.saturating_mul(MAX_FACTOR)
     }
 }
 

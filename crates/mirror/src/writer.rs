@@ -104,11 +104,11 @@ impl MirrorWriter<'_> {
         let reference = catalog.get_reference_name(VersionRange::from_branch(branch));
         let (history, policy, had_tail) = (&store.history, &store.tail_policy, branch.has_deltas());
         let commit_count = entries.iter().map(|entry| entry.commits.len() as u64).sum();
-        let may_defer = self.has_daemon
-            || store.compaction_request.is_some()
-                && (had_tail || commit_count >= MIN_REQUESTED_COUNT);
+        let may_start = commit_count >= MIN_REQUESTED_COUNT && policy.admits_commits(commit_count);
+        let may_defer = policy.commit_count > 0
+            && (self.has_daemon || store.compaction_request.is_some() && (had_tail || may_start));
         let append = || -> Result<Branch> {
-            if !(had_tail || may_defer && policy.admits_commits(commit_count)) {
+            if !had_tail && !may_defer {
                 return Ok(history.apply_and_write_entries(branch, entries)?);
             }
             // The daemon's next batch makes the large merges, for which no user then waits.

@@ -179,13 +179,15 @@ fn pull_compacts_a_tail_that_is_too_long_or_too_old() {
     let host = create_host(&remote);
     host.create_clone(VICTIM).unwrap();
     let tail_policy =
-        TailPolicy { commit_count: 3, age: Duration::from_secs(10), assumes_daemon: true };
+        TailPolicy { commit_count: 1, age: Duration::from_secs(1), assumes_daemon: true };
     let fetch_commit = || {
         push_from_neighbor(&host, INCREMENT);
         open_victim(&host, Options { tail_policy, ..host.get_options() }).fetch(None).unwrap();
         count_deltas(&host) > 0
     };
-    assert_eq!([(); 7].map(|()| fetch_commit()), [true, true, true, true, true, false, true]);
+    // A background compaction that is merely late never makes a pull compact.
+    assert_eq!([(); 19].map(|()| fetch_commit()), [true; 19]);
+    assert_eq!([(); 2].map(|()| fetch_commit()), [false, true]);
     host.process.advance_time(Duration::from_secs(19));
     assert!(fetch_commit());
     host.process.advance_time(Duration::from_secs(1));

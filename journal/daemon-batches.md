@@ -1,5 +1,7 @@
 # Batches of the fetch daemon
 
+The batches remain. Since [mirrors have deltas](mirror-deltas.md), the daemon stays registered between them.
+
 The daemon asked for more entries as soon as it had applied the last ones. At a high commit rate it therefore synced the
 disk as often as the disk allowed. At 2 million syncs an hour, 0.1.0 made 4,300 writes a second on each host.
 

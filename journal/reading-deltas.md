@@ -1,6 +1,6 @@
 # Moving every reader and writer to layered trees
 
-Only a clone's own edits became deltas. The deltas of mirrors and their compaction, which this file plans for, were never built.
+[Deltas in mirrors](mirror-deltas.md) came later, and their compaction moves later edits instead of replaying them.
 
 ## Problem
 

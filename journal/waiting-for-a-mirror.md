@@ -1,5 +1,7 @@
 # Waiting for a mirror
 
+Since [mirrors have deltas](mirror-deltas.md), a sync no longer leaves the lock to the fetch daemon.
+
 ## Problem
 
 The first run at 100 times the brief's rate collapsed on 8 of 20 hosts and never recovered until the load ended. It had 3,400

@@ -92,3 +92,7 @@ The new leader took proposals 14 ms after the followers' verdict. The detector a
 | | Saturated disk, 30 minutes | 0 | 771 ms, 1,065 ms |
 | With the first rule for relays | 1% loss, 30 minutes | **40** | 15 ms, 434 ms |
 | | Saturated disk, 30 minutes | 0 | 823 ms, 1,089 ms |
+| With the final rule | 1% loss, three clusters for 10 minutes each | 0 | 18 ms, 436 to 441 ms |
+
+`fleet failover --degraded --trials 2 --clones 40 --rate 360000`, with about 85 pushes a second through the command line: latency was normal again 2.5 and 2.7 s after the
+leader became 120 ms slower, and 0.4 and 0.5 s after clients lost it.

@@ -19,7 +19,11 @@ Each row includes those above it.
 | Handshakes beyond a budget go to other threads, and the client is told to wait | 1,890 | 515 | 27% | 17.5 s |
 | Refuse when the runtime is 200 ms late; a client that was refused waits 3 s and keeps its connections | 985 | 531 | 54% | 18.7 s |
 | The client chooses the interval of keepalives | 1,084 | 532 | 49% | 19.1 s |
-| A busy leader omits pulls of more than 32 commits | Not measured | | | |
+| A busy leader omits pulls of more than 32 commits | 2,456 | 1,684 | **69%** | 14.2 s |
+
+**Both targets are missed.** In the last run 105 of 33,788 syncs failed, and the p99 of the others was 8.7 s. After the pause, with 2,223 waiting clones, the first sync ended
+after 0.65 s and about two thirds of the backlog within 3 s. I did not find why the last slow sync came only after 14 s. Nodes with more than one core, an outage of
+3 minutes and `--one-shot` were not measured on a quiet machine, and the earlier steps were not removed again to see which are still needed.
 
 ## What I guessed, and what it was
 

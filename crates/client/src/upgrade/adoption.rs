@@ -44,7 +44,7 @@ pub(super) fn find_publication(
 /// returns that version. The caller is the clone's one migrator and holds write guards.
 ///
 /// Unpushed work stays in the log, but shows only in the tables that the migration leaves alone. The
-/// next sync delivers that part and moves the rest to a branch. The work of a retired version shows in no
+/// next sync delivers that part and moves the rest to a branch. A lazy clone's work of a retired version shows in no
 /// table, so a branch of that version keeps it, and the result is the error that names that branch.
 pub(super) fn adopt_version(
     storage: &CloneStorage,
@@ -98,10 +98,10 @@ pub(super) fn adopt_version(
     undeliverable.map_or(Ok(version), Err)
 }
 
-/// If `published` has retired the clone's version, copies the branch while its rows still have the
+/// If `published` has retired a lazy clone's version, copies the branch while its rows still have the
 /// undeliverable writes. Returns the error that reports them.
 fn keep_retired_work(update: &mut Update, published: &Branch) -> Result<Option<Error>> {
-    if update.get_version() >= published.get_first_live_version() {
+    if !update.state.mode.is_lazy || update.get_version() >= published.get_first_live_version() {
         return Ok(None);
     }
     let (nodes, state) = (update.stores.get_nodes(), &update.state.branch);

@@ -59,3 +59,16 @@ therefore runs `anabranch daemon start` at most every two minutes, and a Rust pr
 Every sync takes one round trip, so the rest of its p99 is not the network's. The nodes rekeyed on the same eight cores as all sandboxes and
 their proxies. That is the likely cause, and it was not profiled. The first claim still opens its own connection, because the daemon starts
 only when `clone` ends.
+
+## Result
+
+`benchmarks/compare-write 3 --samples 150` ran the last commit without this work, fb40113a, alternately with a build that has it and the
+other changes of the sync's path. The [manual](../docs/performance.md#one-write-against-postgresql) has the method. These are three medians, in ms.
+
+| | Before | After |
+|---|---|---|
+| `sql --commit --sync`, with default settings | 34.1, 32.6, 35.8 | 20.1, 20.7, 20.9 |
+| The same write through `serve` | 16.1, 15.9, 17.0 | 16.3, 16.7, 17.0 |
+
+`serve` gains nothing here. It already had its connection, and on tmpfs the two saved `fdatasync` calls cost nothing. Its 4 ms above PostgreSQL
+were not profiled. On a disk the comparison was not run.

@@ -68,6 +68,22 @@ Each figure is a ratio of the node's CPU times in one run, on a loaded machine.
 | A late row that shifts 400,000 ranks, against the migration | 27.5 times | 9.8 times | The query ran twice for each 65,536 changed rows. One external sort replaces the batches |
 | The same, without comparing sources if a copy has its source's key | 9.8 times | 4.9, 5.3 and 7.6 times | Four of the remaining evaluations could find nothing |
 
+## Ordinary pushes beside such work
+
+`fleet throughput --rows 1200000 --rate 555 --connections 200 --commits 2`, with three nodes on tmpfs, on 24 cores at a load average of 30 to 40.
+Each row is one run of 6,800 pushes. The goal is twice the p99 of the first row.
+
+| Option | p50, ms | p99, ms | p99.9, ms | Maximum, ms |
+|---|---|---|---|---|
+| None | 4.5 | 9.5 | 14 | 17 |
+| `--late-clones 300` | 4.6 | 12 | 18 | 19 |
+| `--bulk-rows 100000` | 4.6 | **27** | 50 | 58 |
+| `--version 1 --stage` | 6.7 | **32** | 47 | 64 |
+
+The last two miss it, and I have not profiled them. A staged version is propagated in each round, and by the builder of every node again. The three
+nodes also share these cores, which a bulk commit fills. One pair of runs on eight busy cores compared the late clones with the earlier code:
+the p99 of ordinary pushes fell from 157 to 89 ms, and the median of the late ones rose from 137 to 233 ms.
+
 ## What still runs in a round without a bound
 
 - The first round of a leadership, and the one that begins to check pushes against a new build, propagate the builder's run over the

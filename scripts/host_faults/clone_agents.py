@@ -116,11 +116,20 @@ class Agent:
             **labels,
         )
 
+    def refresh_version(self) -> bool:
+        """Returns whether the clone has reported its schema version."""
+        code, output = self.run_command("status")
+        self.version = output.get("schema_version", self.version)
+        return code == "ok"
+
     def observe_rows(self, current_as_of: float | None = None) -> None:
         """The rows must include every push that was acknowledged before `current_as_of`."""
         begin = self.recorder.get_time()
-        code, output = self.run_command("sql", render_observation(self.version))
-        if code == "ok":
+        query = render_observation(self.version)
+        code, output = self.run_command("sql", query, "--schema-version", str(self.version))
+        if code == "schema_version" and self.refresh_version():
+            self.observe_rows(current_as_of)
+        elif code == "ok":
             row = output["rows"][0]
             self.recorder.record_event(
                 "observation",
@@ -145,7 +154,7 @@ class Agent:
                 )
                 self.run_command(*command, kill_rate=0.2)
                 self.upgrade_time = None
-            self.version = self.run_command("status")[1].get("schema_version", self.version)
+            self.refresh_version()
         elif code != "ok":
             if code == "conflict":
                 self.run_command("merge", "--abort")

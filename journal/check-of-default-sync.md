@@ -56,11 +56,11 @@ A read fails with `missing`, and not with `disk_full`, while a restored store ca
 
 ## Results
 
-These ran on four successive builds, of which the last was 3a845967.
+These ran on five successive builds. The last, ab5c3f09, has every fix named here, and had two runs of the host faults.
 
 | Check | Size | Result |
 |---|---|---|
-| Host faults | 9 runs of 25 to 150 s: 98,090 commands, 24,294 reads of the whole ledger, and 475 faults, of which 51 were power losses | No loss and no wrong row |
+| Host faults | 12 runs of 25 to 150 s: 131,212 commands, 33,007 reads of the whole ledger, and 637 faults, of which 64 were power losses | No loss and no wrong row |
 | Node faults | 2 runs of 100 and 200 s: 5,376 commands, 66 faults and 14 switches | No violation |
 | Comparison of two builds | 67 histories: 12,617 commands and 2,399 resolved conflicts | No difference |
 | A killed sync, then a power loss or none, then `reset --hard` without the remote | 190 trials | No commit appeared later. See below for one trial |

@@ -45,6 +45,7 @@ The machine had a load average of 100 to 300 on 24 cores, so no duration here is
 | After a lost reply, `migrate`, `sync --migrate`, `branch`, `switch -c`, `reset` or `merge` hid the leader's resolution | A write was discarded, and no command listed it. New since fb40113a | Fixed: `merge/lost_reply_hides_resolution_of_leader` |
 | The daemon kept one clone's state file open | That clone's volume could not be unmounted. New since fb40113a | Fixed: `the_daemon_follows_each_branch_and_remote_and_outlasts_a_clone_and_a_token` |
 | `sync --on-conflict ours` gives up after 20 pushes if the leader leaves a contended cell to the clone | Exit status 3, without a loss. At fb40113a it happened for any push | Open: `merge/contended_cell_starves_large_sync` |
+| If the daemon was paused during a clone's last sync and the remote is then down, `origin/main` cannot be read | `diff`, `log`, `--as-of` and `reset --hard` fail with `unavailable`, without a loss. New since fb40113a | Open, without a test |
 
 The random runs did not find the first one, because their checker excuses an unlisted write after a killed command. It came from reading
 which commands end a doubt.
@@ -56,26 +57,28 @@ A read fails with `missing`, and not with `disk_full`, while a restored store ca
 
 ## Results
 
-These ran on five successive builds. The last, ab5c3f09, has every fix named here, and had two runs of the host faults.
+These ran on five successive builds. The last, ab5c3f09, has every fix named here, and had five runs of the host faults and one of the node faults.
 
 | Check | Size | Result |
 |---|---|---|
-| Host faults | 12 runs of 25 to 150 s: 131,212 commands, 33,007 reads of the whole ledger, and 637 faults, of which 64 were power losses | No loss and no wrong row |
-| Node faults | 2 runs of 100 and 200 s: 5,376 commands, 66 faults and 14 switches | No violation |
-| Comparison of two builds | 67 histories: 12,617 commands and 2,399 resolved conflicts | No difference |
+| Host faults | 15 runs of 25 to 200 s: 181,771 commands, 46,563 reads of the whole ledger, and 869 faults, of which 86 were power losses | No loss and no wrong row |
+| Node faults | 3 runs of 100 to 200 s: 9,982 commands, 112 faults and 21 switches | No violation |
+| Comparison of two builds | 92 histories: 17,364 commands and 3,722 resolved conflicts | No difference |
 | A killed sync, then a power loss or none, then `reset --hard` without the remote | 190 trials | No commit appeared later. See below for one trial |
 | 700 clones that push one cell at once, and again as late commits | 1,400 syncs | Each was acknowledged once, and 699 writes were listed as discarded each time |
-| Matrix of lost replies | 36 cases | 14 listed nothing at first. After the fix, each lists its write once |
+| Three `serve` writers and two readers on one store, whose daemon is killed and paused | 60,000 commits and 828 reads | Each read was consistent, and the roots were equal |
+| Matrix of lost replies | 36 cases | 16 listed nothing at first. After the fix, each lists its write once |
 | Clones, stores and nodes of three earlier releases, with late, uncommitted and in-doubt work and a staged upgrade | One scenario each | The expected rows, and equal root hashes |
-| Earlier fuzzers of rollouts, restores and stores | 27, 17 and 7 histories | No failure. One further run of large rollouts did not end within its 400 s on the busy machine |
+| Earlier fuzzers of rollouts, restores and stores | 30, 17 and 7 histories | No failure. One run of large rollouts did not end within 400 s, and the stress test of one clone gave no result because its setup lacked `anabranch-forward` |
 
-The host checker raised two false alarms. It took a write as discarded by its own sync, when another clone had discarded it a moment later. It also
-recorded an agent's cached schema version, which a killed `migrate` had outdated. Both checks now use the command's own result.
+The host checker raised three false alarms. It took a write as discarded by its own sync, when another clone had discarded it a moment later. It also
+recorded an agent's cached schema version, which a killed `migrate` had outdated. Both checks now use the command's own result. The third took an uncommitted
+change as acknowledged, after its `commit` had lost its worker and a sync had reported `dirty`. With that case excluded, the same record has no violation.
 
 One of the first 80 trials of `reset --hard` succeeded offline although the remote had the commit. That is correct if the sync had ended before the signal
 paused the node, but the trial had not recorded it. The other 110 trials did, each with a power loss, and all were refused.
 
-The runs did not reach a mirror's limit of 10,000 commits, a wrong tail, or `serve`. They did not record whether the leader refused any push as overloaded.
+The runs did not produce a wrong tail, or reach the limit at which a pull compacts. They did not record whether the leader refused any push as overloaded.
 
 ## Changes to existing tests
 
@@ -87,5 +90,8 @@ The tester read each change to an existing test since fb40113a.
 | Eight scripts about stalled pushes count the leader's work instead of timing another database | They no longer see work that the leader fails to count. Their former versions also pass on 3a845967 |
 | The test of a copy beside a collection allows files to vanish, and verifies the copy | Weaker, as is the promise: `tar` can now end with status 1, and a slow copy can lack data |
 | A pull compacts a tail at 20 times the background limit, instead of twice | The test follows the manual. The bound on unverified commits is ten times as large as in the first design |
-| The oracle permits five histories that it had stopped | Each exception is narrow, and [has its reason](merge-oracle.md). They were read, and not tested with a mutated engine |
+| The oracle permits five histories that it had stopped | Each exception is narrow, and [has its reason](merge-oracle.md). They were read, and not tested with a mutated engine. A sixth change only adds conflicts |
+| The test of the order of TLS handshakes no longer asserts that they use half of the threads | Weaker: the code still has that limit, and no test does |
+| The test of a durable in-doubt mark runs without deferral | As strict, because a new test loses the deferred mark at each step and requires the refusal |
+| The script about a refused second push uses a `UNIQUE` conflict | As strict. A cell conflict no longer causes a second push |
 | Two tests switch the daemon off, and measurements run without it | Needed: they compare files, start their own daemon, or count one process's work |

@@ -171,4 +171,22 @@ mod tests {
         assert!(rate > 0.4e9, "{rate}");
         assert_eq!(simulate_transfers(1 << 20, |_| usize::MAX).1, 0.0);
     }
+
+    /// An open bug, which is pinned with its present result. See `journal/where-the-time-goes.md`.
+    #[test]
+    #[should_panic(expected = "the limit is 24 MiB a second")]
+    fn stalls_that_do_not_depend_on_the_rate_do_not_lower_the_limit() {
+        let origin = Instant::now();
+        let (mut control, mut time) = (RateControl::new(origin), Duration::ZERO);
+        while time < DURATION {
+            time += control.reserve_transfer(256 << 10, origin + time);
+            let start = time;
+            // A hypervisor pauses the machine for the first 30 ms of each period.
+            let phase = Duration::from_nanos((time.as_nanos() % PERIOD.as_nanos()) as u64);
+            time += Duration::from_millis(30).saturating_sub(phase) + Duration::from_micros(250);
+            control.record_transfer(256 << 10, origin + start, origin + time);
+        }
+        let limit_mib = control.limit.unwrap_or(f64::MAX) / f64::from(1 << 20);
+        assert!(limit_mib > 100.0, "the limit is {limit_mib:.0} MiB a second");
+    }
 }

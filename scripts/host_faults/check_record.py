@@ -62,7 +62,11 @@ class History:
                 command.get("delivers") or command.get("action") in ("claim", "script")
             ):
                 end_time: float = command["time"]
-                times |= dict.fromkeys(pending.pop(command["agent"], []), end_time)
+                operations = pending[command["agent"]]
+                # The uncommitted changes of a dirty clone are its last operation.
+                count = len(operations) - bool(operations and command["output"].get("dirty"))
+                times |= dict.fromkeys(operations[:count], end_time)
+                del operations[:count]
         return times
 
     def check_reads(self) -> Iterator[str]:

@@ -124,3 +124,68 @@ One machine has neither the caps nor the memory pressure. Six real hosts had 204
 - 87% of the pushes needed a disk read on the leader. None of the runs at 6 million rows had shown that, because their data fits in the page cache.
 - A host used 0.4 to 0.5 cores, 1,200 to 2,400 requests and 9 to 15 MB of writes a second, including the checker's reads. Most requests were reads.
 - The adaptive rate limit held a rekey at 103 to 109 MB a second, and the syncs beside it spent 2 ms in `fdatasync`. Without a limit, every `fdatasync` took 70 ms on such a disk.
+
+## With deltas in mirrors, one disk sync and faster forwarding (ab5c3f09)
+
+One run with the options of the second. Two echoes took 6.4 ms at the median and 29 ms at p99, so **the limit is 10.5 ms at the median and 33 ms at p99**.
+
+**It was not a standard rollout.** Eight hosts were still building the rekey after 430 s, and `push --upgrade` waited for them. At 540 s I forced the switch with `--wait 0s`,
+and later that of version 3, after the measured time. So the run has more of the build and fewer late commits than the second, and all clones upgraded within 5 s.
+Its history had not been checked when this was written, because the hosts had not finished.
+
+| Requests | Count | Typical (p50) | p90 | Slowest 1% (p99) | p99.9 | Times the limit: p50, p99 |
+|---|---|---|---|---|---|---|
+| **All syncs** | 3,438 | **19 ms** | 43 ms | **93 ms** | 57 s | 1.8, 2.8 |
+| Before the build | 508 | 18 ms | 30 ms | 58 ms | | 1.7, 1.8 |
+| While most hosts build (85 to 200 s) | 579 | 21 ms | 45 ms | 134 ms | | 2.0, 4.1 |
+| With a conflict, before the switch | 280 | 18 ms | 37 ms | 130 ms | | |
+
+| Phase, in seconds from the start | Half of the hosts | 90% | Last | Long tail |
+|---|---|---|---|---|
+| The three nodes have built the rekey, from 88 | 162 | | 176 | 14 |
+| A host has built it, judged by its disk writes | About 190 | About 320 | Over 880 | Over 500 |
+
+| Mean ms of a sync | Total | Late start | Process | Computing | Remote | Disk sync | Lock | Other | Remote waits | Disk syncs |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Fastest 90% | 20.8 | 0.3 | 5.5 | 3.2 | 10.6 | 0.8 | 0.0 | 0.3 | 1.0 | 1.0 |
+| Next 9% | 56.3 | 2.6 | 13.8 | 4.2 | 26.0 | 7.3 | 0.0 | 2.5 | 1.0 | 1.0 |
+| Slowest 1% | 13,316 | 13,220 | 24.0 | 5.5 | 42.1 | 18.5 | 0.0 | 6.3 | 1.0 | 1.1 |
+
+| Machines, % of the cores' time | Computing | Waiting for the disk | Stolen | Idle | Disk busy | Read; written, MB/s | Sent, MB/s |
+|---|---|---|---|---|---|---|---|
+| Median host, before the rollout (30 to 60 s) | 3 | 0 | 1 | 96 | 0 | 0.0; 0.2 | under 0.1 |
+| Median host, in its rekey (90 to 120 s) | 71 | 8 | 4 | 11 | 33 | 104; 173 | under 0.1 |
+| Busiest node, in its rekey | 48 | 7 | 2 | 46 | 41 | 241; 290 | 0.3 |
+
+**Why the last ones were last.** Of the 35 slowest syncs, 15 waited for their clone's upgrade on seven hosts whose build the forced switch had overtaken, and 11 waited longest for the remote, for about 0.1 s.
+
+The eight slow hosts had 359 to 872 s of processor time stolen, like the slowest of the first run, which finished in 201 s. This time the three that I sampled wrote 20 to 35 MB a second, near the 24 MiB floor of the
+[adaptive rate limit](bulk-pacing.md#a-throttled-disk). It takes a pause of the machine for a stall of the disk, and lowers the limit by a fifth each time. **This is a regression**, which
+`stalls_that_do_not_depend_on_the_rate_do_not_lower_the_limit` reproduces. The limit should fall only while that ends the stalls. I did not change the control loop without a run to confirm it.
+
+## Ten times the fleet again (ab5c3f09)
+
+The options were those of the failed run, but with 30 million rows so that the rollout fits on the disks, `--duration 600 --steady 280 --build-time 300`, and the leader killed at 520 s. Two echoes took
+9.7 ms at the median and 56 ms at p99, and the hypervisor took 23% of one node's time.
+Its history had not been checked when this was written, because the hosts had not finished.
+
+| Syncs of the 204 real clones | Count | p50 | p99 | p99.9 | Maximum |
+|---|---|---|---|---|---|
+| All that succeeded | 5,023 | 54 ms | **9.2 s** | 18 s | 27 s |
+| The best minute (90 to 150 s) | | 26 ms | 0.16 s | | |
+
+- **The hosts no longer stall.** Even the slowest 1% spent 5 ms in `fdatasync` and 16 ms on locks. The run had half the rows, so this does not confirm the fix at 60 million.
+- **The remote is the bottleneck.** The slowest 1% waited 9.4 s for it, in 3.7 attempts or delays, and 4.6 s for their clone's previous sync. On the second leader, 84% of the pushes were deferred to a rehearsal, which took
+  322 ms on average with a staged version, while a merge round took 1.7 ms. The nodes were about half idle, so the pushes probably queue for those rehearsals.
+- **The switch did not happen under load.** All nodes had built the version by 330 s, and the hosts' writes had fallen by about 390 s. It came at 710 s, 110 s after the load ended, and two attempts with `--wait 0s` had
+  not finished within 20 and 15 s. The killed node read up to 23,000 times a second while it rebuilt its result. I did not find what held the switch before the kill.
+- A host used 0.5 cores, 2,500 requests and 12 MB of writes a second before the rollout, including the checker's reads.
+
+## What stands in the way
+
+| Measure | Now | Limit | Obstacle |
+|---|---|---|---|
+| Sync p50 at 20,000 an hour | 19 ms | 10.5 ms | 5.5 ms of process start and forwarding against 2.1, 3.2 ms of computing, and about 3 ms in the remote beyond the two round trips and its disk sync |
+| Its p99 | 93 ms | 33 ms | The remote's tail, and the hosts' rekeys, during which it is 134 ms against 58 ms before |
+| The time until the switch | Over 450 s | About 90 s, as on the nodes | The rate limit's floor on paused machines |
+| Sync p99 at 2 million an hour | 9.2 s | 60 ms | The leader's rehearsals of cold and staged pushes, and 580 bytes for each commit and store |

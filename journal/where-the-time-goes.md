@@ -131,11 +131,12 @@ One run with the options of the second. Two echoes took 6.4 ms at the median and
 
 **It was not a standard rollout.** Eight hosts were still building the rekey after 430 s, and `push --upgrade` waited for them. At 540 s I forced the switch with `--wait 0s`,
 and later that of version 3, after the measured time. So the run has more of the build and fewer late commits than the second, and all clones upgraded within 5 s.
-Its history had not been checked when this was written, because the hosts had not finished.
+All 13 checks of the history passed. The first row below is final. The other figures were taken while ten syncs still waited for their upgrades, and lack those.
+An upgrade took 96 ms until its acknowledgement at the median, and 299 s at p99, on the hosts that had not finished.
 
 | Requests | Count | Typical (p50) | p90 | Slowest 1% (p99) | p99.9 | Times the limit: p50, p99 |
 |---|---|---|---|---|---|---|
-| **All syncs** | 3,438 | **19 ms** | 43 ms | **93 ms** | 57 s | 1.8, 2.8 |
+| **All syncs** | 3,448 | **19 ms** | 43 ms | **106 ms** | 159 s | 1.8, 3.2 |
 | Before the build | 508 | 18 ms | 30 ms | 58 ms | | 1.7, 1.8 |
 | While most hosts build (85 to 200 s) | 579 | 21 ms | 45 ms | 134 ms | | 2.0, 4.1 |
 | With a conflict, before the switch | 280 | 18 ms | 37 ms | 130 ms | | |
@@ -167,7 +168,8 @@ The eight slow hosts had 359 to 872 s of processor time stolen, like the slowest
 
 The options were those of the failed run, but with 30 million rows so that the rollout fits on the disks, `--duration 600 --steady 280 --build-time 300`, and the leader killed at 520 s. Two echoes took
 9.7 ms at the median and 56 ms at p99, and the hypervisor took 23% of one node's time.
-Its history had not been checked when this was written, because the hosts had not finished.
+Its history was **not checked**, because it never converged. Twelve minutes after the switch, all 34 clones of four hosts were still in `migrate`. On the one that I examined,
+the 16 GiB of memory were full, workers held about 600 MB each, and the disk read 100 MB a second. I did not find what they held.
 
 | Syncs of the 204 real clones | Count | p50 | p99 | p99.9 | Maximum |
 |---|---|---|---|---|---|
@@ -186,6 +188,6 @@ Its history had not been checked when this was written, because the hosts had no
 | Measure | Now | Limit | Obstacle |
 |---|---|---|---|
 | Sync p50 at 20,000 an hour | 19 ms | 10.5 ms | 5.5 ms of process start and forwarding against 2.1, 3.2 ms of computing, and about 3 ms in the remote beyond the two round trips and its disk sync |
-| Its p99 | 93 ms | 33 ms | The remote's tail, and the hosts' rekeys, during which it is 134 ms against 58 ms before |
+| Its p99 | 106 ms | 33 ms | The remote's tail, and the hosts' rekeys, during which it is 134 ms against 58 ms before |
 | The time until the switch | Over 450 s | About 90 s, as on the nodes | The rate limit's floor on paused machines |
 | Sync p99 at 2 million an hour | 9.2 s | 60 ms | The leader's rehearsals of cold and staged pushes, and 580 bytes for each commit and store |

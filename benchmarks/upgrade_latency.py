@@ -11,7 +11,8 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -29,7 +30,7 @@ class Benchmark:
         self.arguments, self.directory = arguments, directory
         self.environment = {**os.environ, "ANABRANCH_AUTHOR": "benchmark"}
         self.issues: dict[str, str] = {}
-        self.event_count, self.is_rekeyed = 0, False
+        self.event_count, self.is_rekeyed, self.url = 0, False, ""
 
     def run(self, cores: list[int], program: str, *words: object, text: str = "") -> str:
         os.sched_setaffinity(0, cores)
@@ -57,6 +58,7 @@ class Benchmark:
         cluster = json.loads(self.run(self.remote_cores, "anabranch", *words))
         self.environment["ANABRANCH_TOKEN"] = cluster["token"]
         url, size = cluster["url"].rstrip("/") + "/tracker", ["--rows", self.arguments.rows]
+        self.url = url
         self.run(self.remote_cores, "fleet", "load", "--url", url, *size, "--work-directory", ".")
         self.run(self.remote_cores, "fleet", "generate", "--rows", 60_000, "generated")
         for name in ("writer", "late"):
@@ -180,23 +182,33 @@ class Benchmark:
             assert rows == [{"ours": len(cases) - 1, "events": self.event_count}], rows
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_common_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--binaries", type=Path, default=Path("target/release"))
     parser.add_argument("--rows", type=int, default=6_000_000)
-    parser.add_argument("--backlog", type=int, default=3400, help="0 times only the syncs")
     parser.add_argument("--base-port", type=int)
-    arguments = parser.parse_args()
+
+
+@contextmanager
+def start_benchmark(arguments: argparse.Namespace) -> Iterator[Benchmark]:
+    """Starts a remote with its clones in a temporary directory."""
     arguments.binaries = arguments.binaries.resolve()
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         benchmark = Benchmark(arguments, Path(directory))
         benchmark.environment["XDG_CONFIG_HOME"] = directory
         try:
             benchmark.start_remote()
-            benchmark.run_rollout()
+            yield benchmark
         finally:
             words = ["cluster", "down", "--data", "cluster"]
             benchmark.run(benchmark.remote_cores, "anabranch", *words)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_common_arguments(parser)
+    parser.add_argument("--backlog", type=int, default=3400, help="0 times only the syncs")
+    with start_benchmark(parser.parse_args()) as benchmark:
+        benchmark.run_rollout()
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Times the tracker queries on Anabranch, SQLite and DoltLite. See docs/query-performance.md."""
+"""Times the tracker queries on Anabranch, SQLite and DoltLite. See docs/performance.md."""
 
 import argparse
 import json
@@ -126,7 +126,7 @@ class Benchmark:
                 assert server.stdout is not None
                 url = server.stdout.readline().decode().split()[-1]
                 with psycopg.connect(url, password=password, autocommit=True) as connection:
-                    connection.adapters.register_loader("json", TextLoader)
+                    connection.adapters.register_loader("jsonb", TextLoader)
                     cursor = psycopg.RawCursor(connection)
                     return [time_wire_operation(cursor, operation) for operation in operations]
             finally:

@@ -1,4 +1,4 @@
-"""The schema, and the agents that edit and sync one clone each."""
+"""The agents, which edit and sync one clone each."""
 
 import itertools
 import random
@@ -9,57 +9,9 @@ from pathlib import Path
 from typing import Any
 
 from machines import Host, Json, Recorder, run_shell
+from schema import ISSUE_COUNT, render_observation, summarize_observation
 
-SEED_EVENT_COUNT = 25_000
-MIGRATIONS = [
-    """CREATE TABLE ledger (id INTEGER PRIMARY KEY, counter INTEGER, delta INTEGER, ticket INTEGER,
-        cell INTEGER, previous INTEGER, payload TEXT);
-    CREATE TABLE counters (id INTEGER PRIMARY KEY, n INTEGER NOT NULL DEFAULT 0 MERGE SUM);
-    CREATE TABLE tickets (id INTEGER PRIMARY KEY, value INTEGER);
-    CREATE TABLE cells (id INTEGER PRIMARY KEY, value INTEGER);
-    CREATE INDEX cells_by_value ON cells (value);
-    CREATE TABLE events (id TEXT PRIMARY KEY, operation INTEGER, created_at TIMESTAMP);
-    CREATE INDEX events_by_operation ON events (operation);
-    CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY);""",
-    "ALTER TABLE events REKEY id ORDERED BY created_at ON DUPLICATE KEEP;",
-    """ALTER TABLE ledger ADD COLUMN doubled INTEGER; UPDATE ledger SET doubled = delta * 2;
-    CREATE INDEX ledger_by_counter ON ledger (counter);
-    CREATE TABLE totals (id INTEGER PRIMARY KEY, n INTEGER NOT NULL DEFAULT 0 MERGE SUM);
-    INSERT INTO totals SELECT 1, count(*) FROM events;""",
-    "ALTER TABLE events ADD COLUMN successor INTEGER; UPDATE events SET successor = operation + 1;",
-    "ALTER TABLE cells ADD COLUMN note TEXT; CREATE INDEX events_by_time ON events (created_at);",
-]
-SEED_ROWS = f"""INSERT INTO tickets VALUES (1, 0);
-    WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 20)
-    INSERT INTO counters (id) SELECT i FROM s;
-    INSERT INTO cells SELECT id, 0 FROM counters;
-    WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < {SEED_EVENT_COUNT})
-    INSERT INTO events SELECT 'seed' || i, -i, '2025-01-01T00:00:00Z' FROM s;"""
 operation_ids = itertools.count(1)
-
-
-def render_observation(version: int) -> str:
-    """Each column whose name ends with `_error` must be 0."""
-    doubled = "(SELECT count(*) FROM ledger WHERE doubled IS NOT delta * 2)"
-    total = "(SELECT n FROM totals) - (SELECT count(*) FROM events)"
-    successor = (
-        "(SELECT count(*) FROM events WHERE operation > -50 AND successor IS NOT operation + 1)"
-    )
-    return f"""SELECT (SELECT group_concat(id) FROM ledger) AS operations,
-    (SELECT group_concat(id) FROM notes) AS notes,
-    (SELECT group_concat(value) FROM (SELECT value FROM cells ORDER BY id)) AS cells,
-    (SELECT sum(n) FROM counters) - (SELECT coalesce(sum(delta), 0) FROM ledger) AS counter_error,
-    (SELECT coalesce(sum(operation), 0) FROM events WHERE operation > 0)
-        - (SELECT coalesce(sum(id), 0) FROM ledger) AS event_error,
-    (SELECT count(*) FROM events) - (SELECT count(*) FROM ledger) - {SEED_EVENT_COUNT} AS row_count_error,
-    (SELECT sum(value) FROM cells WHERE value > 0) - (SELECT sum(value + id - id) FROM cells) AS index_error,
-    (SELECT value FROM tickets) - (SELECT count(ticket) FROM ledger) AS ticket_error,
-    {doubled if version >= 3 else 0} AS doubled_error, {total if version >= 3 else 0} AS total_error,
-    {successor if version >= 4 else 0} AS successor_error"""
-
-
-def parse_integers(text: str | None) -> list[int]:
-    return [int(item) for item in text.split(",")] if text else []
 
 
 class Agent:
@@ -69,22 +21,27 @@ class Agent:
         self, recorder: Recorder, host: Host, index: int, url: str, seed: int, is_lazy: bool
     ) -> None:
         self.recorder, self.host, self.url, self.is_lazy = recorder, host, url, is_lazy
-        self.name = f"agent{index}"
+        self.name, self.shares_store = f"agent{index}", index % 4 != 3
         self.random = random.Random(seed * 1000 + index)
         self.side = self.random.choice(["ours", "theirs"])
         self.version = 1
         self.is_finishing = False
+        self.late_weight = 1.0
         self.upgrade_time: float | None = None
         self.revertible_commits: list[tuple[int, str]] = []
         self.environment = {"HOME": host.home, "ANABRANCH_AUTHOR": self.name}
         self.read_token = self.create_token("read")
-        self.environment["ANABRANCH_TOKEN"] = self.create_token("write", "--author", self.name)
-        options = ["--lazy"] if is_lazy else ["--store", host.store]
-        code, output = recorder.run_command(
-            "clone", url, self.directory, *options, environment=self.environment
-        )
-        assert code == "ok", output
+        restriction = ["--database", url.rpartition("/")[2]] if index % 3 else []
+        token = self.create_token("write", "--author", self.name, *restriction)
+        self.environment["ANABRANCH_TOKEN"] = token
+        assert self.create_clone(self.directory) == "ok"
         recorder.record_event("agent", agent=self.name, side=self.side, url=url, is_lazy=is_lazy)
+
+    def create_clone(self, directory: str, *extra_options: str, kill_rate: float = 0.0) -> str:
+        options = ["--lazy"] if self.is_lazy else ["--store", self.host.store] * self.shares_store
+        options += self.random.choice([[], ["--ephemeral"]])
+        arguments = ("clone", self.url, directory, *options, *extra_options)
+        return self.run_command(*arguments, kill_rate=kill_rate, directory=".")[0]
 
     @property
     def directory(self) -> str:
@@ -124,23 +81,22 @@ class Agent:
 
     def observe_rows(self, current_as_of: float | None = None) -> None:
         """The rows must include every push that was acknowledged before `current_as_of`."""
+        # An observation reads all rows, so a lazy clone that made each one would rarely miss its cache.
+        if self.is_lazy and not self.is_finishing and self.random.random() < 0.5:
+            return
         begin = self.recorder.get_time()
         query = render_observation(self.version)
         code, output = self.run_command("sql", query, "--schema-version", str(self.version))
         if code == "schema_version" and self.refresh_version():
             self.observe_rows(current_as_of)
         elif code == "ok":
-            row = output["rows"][0]
             self.recorder.record_event(
                 "observation",
                 agent=self.name,
                 begin=begin,
                 current_as_of=current_as_of,
                 version=self.version,
-                errors={
-                    key: value for key, value in row.items() if key.endswith("_error") and value
-                },
-                **{key: parse_integers(row[key]) for key in ("operations", "notes", "cells")},
+                **summarize_observation(output["rows"][0]),
             )
 
     def finish_sync(self, begin: float, code: str, is_pull: bool = True) -> str:
@@ -173,12 +129,18 @@ class Agent:
         """Runs one operation, and returns its ID, or 0 if the command failed."""
         operation, begin = next(operation_ids), self.recorder.get_time()
         counter, delta = min(int(self.random.paretovariate(1)), 20), self.random.randint(1, 1000)
-        ledger: Json = {"id": operation, "counter": counter, "delta": delta, "payload": "NULL"}
+        issue = int(ISSUE_COUNT ** self.random.random())
+        values = {"counter": counter, "delta": delta, "issue": issue}
+        ledger: Json = {"id": operation, "payload": "NULL", **values}
         event: Json = {
             "operation": operation,
             "created_at": f"'2026-01-01T00:00:{operation % 60:02}Z'",
         }
-        statements = [f"UPDATE counters SET n = n + {delta} WHERE id = {counter}"]
+        statements = [
+            f"UPDATE counters SET n = n + {delta} WHERE id = {counter}",
+            f"UPDATE issues SET views = views + 1 WHERE number = {issue}",
+            f"INSERT INTO comments SELECT {operation}, id FROM issues WHERE number = {issue}",
+        ]
         if self.random.random() < 0.04:
             ledger["payload"] = f"hex(randomblob({self.random.choice([2000, 20000, 100000])}))"
         if action in ("claim", "script"):
@@ -192,13 +154,19 @@ class Agent:
         ledger |= {"doubled": 2 * delta} if self.version >= 3 else {}
         event |= {"id": f"'e{operation}'"} if self.version < 2 else {}
         event |= {"successor": operation + 1} if self.version >= 4 else {}
-        statements += ["UPDATE totals SET n = n + 1 WHERE id = 1"] if self.version >= 3 else []
+        if self.version >= 3:
+            statements.append(
+                f"UPDATE issues SET comment_count = comment_count + 1 WHERE number = {issue}"
+            )
+        statements += ["UPDATE totals SET n = n + 1 WHERE id = 1"] if self.version >= 5 else []
         for table, row in (("ledger", ledger), ("events", event)):
             statements.append(
                 f"INSERT INTO {table} ({', '.join(row)}) VALUES ({', '.join(map(str, row.values()))})"
             )
         if has_cell:
             statements.append(f"UPDATE cells SET value = {operation} WHERE id = {counter}")
+        if action in ("claim", "script"):
+            statements.append("SELECT value AS ticket FROM tickets")
         if action != "uncommitted":
             options += ("--commit", f"operation {operation}")
         code, output = self.run_command(
@@ -207,10 +175,11 @@ class Agent:
             "--schema-version",
             str(self.version),
             *options,
-            kill_rate=0.08,
+            kill_rate=0.3 if action == "script" else 0.08,
             operation=operation,
             action=action,
             cell=counter if has_cell else None,
+            values=values,
             **labels,
         )
         self.finish_sync(begin, code, "--sync" in options)
@@ -233,12 +202,13 @@ class Agent:
         self.finish_uncommitted_changes()
 
     def finish_uncommitted_changes(self) -> None:
-        while True:
+        for _ in range(300):
             with self.host.run_step():
                 if self.run_command("commit", "-m", "uncommitted changes")[0] == "ok":
                     return
                 self.sync_clone()
             time.sleep(0.3)
+        raise RuntimeError(f"{self.name} cannot commit in 300 attempts")
 
     def merge_branch(self) -> None:
         with self.host.run_step():
@@ -291,15 +261,50 @@ class Agent:
         run_shell(f"rm -rf {backup}")
         self.host.fault_lock.release()
 
+    def replace_clone(self, is_older: bool = False) -> None:
+        """Discards a clone that has no work, as a sandbox does, and continues with a new one."""
+        if self.sync_clone() != "ok" or not self.host.fault_lock.acquire(blocking=False):
+            return
+        try:
+            status = self.run_command("status")[1]
+            if status.get("dirty", True) or status["unpushed_commit_count"]:
+                return
+            begin, directory = self.recorder.get_time(), f"{self.host.name}/new-{self.name}"
+            options = ["--schema-version", str(self.random.randint(1, self.version))] * is_older
+            if any(self.create_clone(directory, *options, kill_rate=0.3) == "ok" for _ in range(3)):
+                self.run_command("daemon", "stop" if self.is_lazy else "status")
+                target = f"{self.host.name}/{self.name}-{next(operation_ids)}"
+                run_shell(f"rm -rf {self.directory}; mv {directory} {target}; sync -f {target}")
+                self.recorder.record_event("replace", agent=self.name)
+                self.revertible_commits.clear()
+                self.observe_rows(None if is_older else begin)
+            run_shell(f"rm -rf {directory}")
+        finally:
+            self.host.fault_lock.release()
+
+    def push_late_commit(self, has_cell: bool) -> None:
+        self.replace_clone(is_older=True)
+        if self.refresh_version() and self.write_rows(has_cell=has_cell):
+            begin, options = self.recorder.get_time(), ("--migrate", "--on-conflict", self.side)
+            self.finish_sync(
+                begin, self.run_command("sync", *options, kill_rate=0.1, delivers=True)[0]
+            )
+
+    def wait_for_commit(self) -> None:
+        begin, wait_s = self.recorder.get_time(), self.random.choice([0.05, 3])
+        options = ("--wait", f"{wait_s * 1000:.0f}ms", "--on-conflict", self.side)
+        self.finish_sync(begin, self.run_command("pull", *options, wait_s=wait_s)[0])
+
     def move_clone(self) -> None:
         target = f"{self.host.name}/{self.name}-{next(operation_ids)}"
         run_shell(f"mv {self.directory} {target} && sync -f {target}", check=False)
 
     def run_step(self) -> None:
         weights = {
-            "commit": 14, "sync": 16, "commit_sync": 20, "claim": 6, "script": 5, "push": 4, "pull": 5,
+            "commit": 14, "sync": 16, "commit_sync": 20, "claim": 6, "script": 10, "push": 4, "pull": 5,
             "revert": 2, "reset": 5, "branch": 1.5, "uncommitted": 3, "note": 2, "copy": 1.5, "move": 0.7,
             "parallel": 3, "unauthorized": 2, "gc": 0.7, "verify": 0.7, "absence": 0.5, "restore": 3,
+            "wait": 3, "late": self.late_weight, "replace": 2 if self.is_lazy else 0.5, "complete": 0.3 if self.is_lazy else 0,
         }  # fmt: skip
         action = self.random.choices(list(weights), list(weights.values()))[0]
         if action == "reset":
@@ -342,6 +347,14 @@ class Agent:
             self.copy_clone()
         elif action == "restore":
             self.restore_clone()
+        elif action == "replace":
+            self.replace_clone()
+        elif action == "late":
+            self.push_late_commit(has_cell)
+        elif action == "complete":
+            self.run_command("fetch", "--complete", kill_rate=0.5)
+        elif action == "wait":
+            self.wait_for_commit()
         elif action == "move":
             self.move_clone()
         elif action == "parallel":

@@ -1,4 +1,4 @@
-"""The nodes and hosts of a run, and the record of their commands."""
+"""The hosts of a run, and the record of their commands."""
 
 import fcntl
 import json
@@ -9,13 +9,14 @@ import struct
 import subprocess
 import threading
 import time
+import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-BINARY = os.environ["ANABRANCH_BINARY"]
+BINARY = str(Path(os.environ["ANABRANCH_BINARY"]).absolute())
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 COMMAND_TIMEOUT_S = 120
@@ -26,6 +27,13 @@ def run_shell(command: str, check: bool = True) -> str:
     if check and result.returncode:
         raise RuntimeError(f"{command}: {result.stderr}")
     return result.stdout
+
+
+def enter_directory(directory: Path) -> None:
+    """Creates the directory of a run, and confines the files of its commands to it."""
+    directory.mkdir(parents=True)
+    os.chdir(directory)
+    os.environ.update(HOME=str(Path.cwd()), TMPDIR=str(Path.cwd()), RAYON_NUM_THREADS="2")
 
 
 def send_signal(process_ids: list[int], signal_number: int) -> None:
@@ -55,6 +63,30 @@ class Recorder:
     def record_event(self, kind: str, **fields: Any) -> None:
         with self.lock, Path("record.jsonl").open("a") as file:
             file.write(json.dumps({"kind": kind, "time": self.get_time(), **fields}) + "\n")
+
+    def start_thread(self, function: Callable[..., None], *arguments: object) -> threading.Thread:
+        """Runs `function` in a thread, and records its exception as a violation."""
+
+        def run_function() -> None:
+            try:
+                function(*arguments)
+            except Exception:  # noqa: BLE001 (the checker reports it)
+                self.record_event("violation", message=traceback.format_exc())
+
+        thread = threading.Thread(target=run_function, daemon=True)
+        thread.start()
+        return thread
+
+    def run_as_admin(self, directory: str, *arguments: str) -> Json:
+        """Repeats the command while the remote is unavailable. It must then succeed."""
+        for _ in range(30):
+            code, output = self.run_command(
+                "-C", directory, *arguments, environment={"ANABRANCH_DAEMON": "off"}
+            )
+            if code != "unavailable":
+                break
+        assert code == "ok", (arguments, output)
+        return output
 
     def run_command(
         self,
@@ -88,49 +120,52 @@ class Recorder:
             stderr += f" status {process.returncode}, stdout {stdout[:300]}"
         if process.returncode == -signal.SIGKILL and code == "crash":
             code = "killed"
+        omitted_keys = ("commits",) if "operation" in labels else ("rows", "commits")
         self.record_event(
             "command",
             arguments=[argument[:160] for argument in arguments],
             begin=begin,
             code=code,
-            output={key: value for key, value in output.items() if key not in ("rows", "commits")},
+            output={key: value for key, value in output.items() if key not in omitted_keys},
             stderr=stderr[:1000],
             **labels,
         )
         return code, output
 
 
-class Cluster:
-    """Three voters on the loopback device of the run's network namespace."""
+class DiskImage:
+    """An ext4 image that is mounted on the existing `directory`."""
 
-    def __init__(self) -> None:
-        self.ports = [11001, 11002, 11003]
-        addresses = ",".join(f"127.0.0.1:{port}" for port in self.ports)
-        self.url = f"anabranch://{addresses}"
-        run_shell("ip link set lo up; nft add table ip faults")
-        run_shell("nft 'add chain ip faults input { type filter hook input priority 0; }'")
-        run_shell(f"{BINARY} cluster init --data remote --addresses {addresses}")
-        os.environ["ANABRANCH_TOKEN"] = Path("remote/admin.token").read_text().strip()
-        self.processes = [self.spawn_node(index) for index in range(3)]
-        wait_until(lambda: self.find_leader() is not None)
+    def __init__(self, directory: str) -> None:
+        self.directory, self.file = directory, f"{directory}.img"
+        run_shell(f"truncate -s 3G {self.file}")
+        run_shell(f"mkfs.ext4 -q -m 0 -J size=16 -E nodiscard {self.file}")
+        self.mount_image()
 
-    def spawn_node(self, index: int) -> subprocess.Popen[bytes]:
-        with Path(f"node{index + 1}.log").open("a") as log:
-            arguments = [BINARY, "server", "--config", f"remote/node{index + 1}/config.toml"]
-            return subprocess.Popen(arguments, stdout=log, stderr=log)
+    def mount_image(self) -> None:
+        options = "loop,discard,noinit_itable,errors=continue"
+        run_shell(f"mount -o {options} {self.file} {self.directory}")
 
-    def find_leader(self) -> int | None:
-        command = f"{BINARY} --json remote status --url {self.url} --retry-timeout 2s"
-        for node in json.loads(run_shell(command, check=False)).get("nodes", []):
-            if node["role"] == "leader" and node["is_serving"]:
-                return self.ports.index(int(node["address"].split(":")[1]))
-        return None
+    def discard_unsynced_writes(self, kill_users: Callable[[], bool]) -> None:
+        """`kill_users` kills the processes that use the image, and returns whether there was none."""
+        descriptor = os.open(self.directory, os.O_RDONLY)
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        os.close(descriptor)
+
+        def unmount_image() -> bool:
+            kill_users()
+            run_shell(f"umount {self.directory}", check=False)
+            return not run_shell(f"losetup -j {self.file}")
+
+        wait_until(kill_users)
+        wait_until(unmount_image)
+        self.mount_image()
 
 
 class Host:
-    """A shared store and its clones on one ext4 image. HOME identifies the host's processes."""
+    """A shared store and its clones, optionally on an ext4 image. HOME identifies its processes."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, has_image: bool) -> None:
         self.name = name
         self.store = f"{name}/store"
         self.home = str(Path(f"{name}-home").absolute())
@@ -138,15 +173,9 @@ class Host:
         self.step_count = 0
         self.fault_lock = threading.Lock()
         self.lock = threading.Lock()
-        run_shell(f"mkdir {name} {self.home}; truncate -s 2G {name}.img")
-        run_shell(f"mkfs.ext4 -q -m 0 -J size=16 -E nodiscard {name}.img")
-        self.mount_disk()
+        run_shell(f"mkdir {name} {self.home}")
+        self.image = DiskImage(name) if has_image else None
         self.is_open.set()
-
-    def mount_disk(self) -> None:
-        run_shell(
-            f"mount -o loop,discard,noinit_itable,errors=continue {self.name}.img {self.name}"
-        )
 
     def list_processes(self) -> dict[int, str]:
         """Maps the ID of each of the host's processes to its command line."""
@@ -190,20 +219,9 @@ class Host:
         send_signal(process_ids, signal.SIGKILL)
         return not process_ids and not self.step_count
 
-    def unmount_disk(self) -> bool:
-        self.kill_processes()
-        run_shell(f"umount {self.name}", check=False)
-        return not run_shell(f"losetup -j {self.name}.img")
-
     def cut_power(self) -> None:
         """Kills every process, and discards the writes that were not synced."""
+        assert self.image
         with self.exclude_steps():
             send_signal(list(self.list_processes()), signal.SIGSTOP)
-            descriptor = os.open(self.name, os.O_RDONLY)
-            fcntl.ioctl(
-                descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH)
-            )
-            os.close(descriptor)
-            wait_until(self.kill_processes)
-            wait_until(self.unmount_disk)
-            self.mount_disk()
+            self.image.discard_unsynced_writes(self.kill_processes)

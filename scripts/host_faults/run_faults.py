@@ -8,40 +8,44 @@ import signal
 import sys
 import threading
 import time
-import traceback
-from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from check_record import check_run
-from clone_agents import MIGRATIONS, SEED_ROWS, Agent
-from machines import Cluster, Host, Json, Recorder, run_shell, send_signal, wait_until
+from clone_agents import Agent
+from cluster import PRIVILEGED_NODE_FAULTS, UNPRIVILEGED_NODE_FAULTS, Cluster
+from machines import Host, Json, Recorder, enter_directory, run_shell, send_signal, wait_until
+from schema import FINAL_QUERIES, MIGRATIONS, SEED_ROWS
+from watchers import FollowingServer, Watcher
 
-HOST_FAULTS = [
+UNPRIVILEGED_HOST_FAULTS = [
     "kill_background",
     "pause_background",
     "kill_host",
-    "power_loss",
-    "full_disk",
     "restore_store",
+    "delete_caches",
 ]
-NODE_FAULTS = [
-    "kill_node",
-    "stop_node",
-    "pause_node",
-    "drop_replies",
-    "drop_packets",
-    "kill_all_nodes",
-]
+HOST_FAULTS = [*UNPRIVILEGED_HOST_FAULTS, "power_loss", "full_disk"]
+NODE_FAULTS = UNPRIVILEGED_NODE_FAULTS + PRIVILEGED_NODE_FAULTS
+PUSH_METRICS = ["deferred_pushes_total", "rehearsal_seconds_count", "preparation_seconds_count"]
 
 
 class Run:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.recorder = Recorder()
-        self.cluster = Cluster()
-        self.hosts = [Host(f"host{index}") for index in range(options.hosts)]
+        self.recorder.record_event("options", node_limits=options.node_limit)
+        is_privileged = not options.unprivileged
+        self.hosts = [Host(f"host{index}", is_privileged) for index in range(options.hosts)]
+        self.cluster = Cluster(options.base_port, options.node_limit, is_privileged)
         self.is_over = threading.Event()
         self.urls = [f"{self.cluster.url}/{name}" for name in ("first", "second")]
+        self.agents: list[Agent] = []
+        self.watchers: list[Watcher] = []
+        self.servers: list[FollowingServer] = []
+
+    def create_clones(self) -> None:
+        self.cluster.wait_for_all_voters()
         Path("migrations").mkdir()
         self.write_migration(1)
         for index, url in enumerate(self.urls):
@@ -50,28 +54,26 @@ class Run:
             self.run_as_admin(index, "sql", SEED_ROWS, "--commit", f"seed {index}")
             self.run_as_admin(index, "remote", "add", "origin", url)
             self.run_as_admin(index, "push")
-        self.agents = [
-            Agent(
-                self.recorder,
-                self.hosts[index % options.hosts],
-                index,
-                self.urls[index % 5 == 4],
-                options.seed,
-                index < options.lazy_clones,
+        for index in range(self.options.agents):
+            host, url = self.hosts[index % len(self.hosts)], self.urls[index % 5 == 4]
+            is_lazy = index < self.options.lazy_clones
+            self.agents.append(Agent(self.recorder, host, index, url, self.options.seed, is_lazy))
+            self.agents[-1].late_weight = self.options.late_weight
+        for index in range(3):
+            is_lazy = index == 1 and self.options.lazy_clones > 0
+            url = self.urls[index == 2]
+            self.watchers.append(Watcher(self.recorder, f"watcher{index}", url, is_lazy))
+        for index in range(self.options.servers):
+            name, port = f"server{index}", self.options.base_port + 3 + index
+            self.servers.append(
+                FollowingServer(self.recorder, name, self.urls[0], port, index % 2 == 0)
             )
-            for index in range(options.agents)
-        ]
 
     def write_migration(self, version: int, text: str = "") -> None:
         Path(f"migrations/{version:04}_step.sql").write_text(text or MIGRATIONS[version - 1])
 
     def run_as_admin(self, index: int, *arguments: str) -> Json:
-        for _ in range(30):
-            code, output = self.recorder.run_command("-C", f"admin{index}", *arguments)
-            if code != "unavailable":
-                break
-        assert code == "ok", (arguments, output)
-        return output
+        return self.recorder.run_as_admin(f"admin{index}", *arguments)
 
     def run_rollouts(self) -> None:
         generator = random.Random(self.options.seed)
@@ -88,6 +90,9 @@ class Run:
                 self.run_as_admin(0, "migrate", "abort")
             self.write_migration(version)
             self.run_as_admin(0, "migrate", "--from", "migrations", "--priority", "normal")
+            if generator.random() < 0.4:
+                self.run_as_admin(0, "push", "--upgrade", "--stage")
+                time.sleep(generator.uniform(0, 3))
             self.run_as_admin(0, "push", "--upgrade")
             self.recorder.record_event("switch", url=self.urls[0], version=version)
 
@@ -104,6 +109,8 @@ class Run:
                 time.sleep(0.2)
         elif fault == "kill_host":
             send_signal(list(host.list_processes()), signal.SIGKILL)
+        elif fault == "delete_caches":
+            run_shell(f"rm -rf {host.name}/*/.anabranch/cache", check=False)
         elif fault == "power_loss":
             host.cut_power()
         elif fault == "full_disk":
@@ -114,7 +121,7 @@ class Run:
             )
             time.sleep(generator.uniform(1, 4))
             run_shell(f"rm -f {host.name}/filler; sync -f {host.name}")
-        elif fault == "restore_store":
+        elif fault == "restore_store" and Path(host.store).exists():
             with host.exclude_steps():
                 wait_until(lambda: not host.step_count, 200)
                 if Path(f"{host.name}-store").exists():
@@ -126,36 +133,20 @@ class Run:
                     wait_until(host.kill_processes)
                     run_shell(f"cp -a {host.store} {host.name}-store")
 
-    def inject_node_fault(self, fault: str, generator: random.Random) -> None:
-        leader = self.cluster.find_leader()
-        index = (
-            leader if leader is not None and generator.random() < 0.7 else generator.randrange(3)
-        )
-        processes, duration_s = self.cluster.processes, generator.choice([0.3, 1, 2])
-        if fault in ("kill_node", "stop_node", "kill_all_nodes"):
-            targets = range(3) if fault == "kill_all_nodes" else [index]
-            for target in targets:
-                assert processes[target].poll() is None, f"node {target + 1} has exited"
-                processes[target].send_signal(
-                    signal.SIGTERM if fault == "stop_node" else signal.SIGKILL
+    def record_leader_metrics(self) -> None:
+        """Records which paths the pushes have taken since the leader's start."""
+        with suppress(OSError):
+            if (index := self.cluster.find_leader()) is not None:
+                process_id, metrics = (
+                    self.cluster.processes[index].pid,
+                    self.cluster.read_metrics(index),
                 )
-                processes[target].wait(60)
-            time.sleep(duration_s)
-            for target in targets:
-                processes[target] = self.cluster.spawn_node(target)
-        elif fault == "pause_node":
-            processes[index].send_signal(signal.SIGSTOP)
-            time.sleep(duration_s)
-            processes[index].send_signal(signal.SIGCONT)
-        else:
-            rule = (
-                f"tcp sport {self.cluster.ports[index]}"
-                if fault == "drop_replies"
-                else "numgen random mod 10 '<' 1"
-            )
-            run_shell(
-                f"nft add rule ip faults input {rule} drop; sleep {duration_s}; nft flush chain ip faults input"
-            )
+                counts = {name: metrics.get(name, 0) for name in PUSH_METRICS}
+                self.recorder.record_event("metrics", process_id=process_id, counts=counts)
+
+    def evict_page_cache(self) -> None:
+        while self.options.cold_disk and not self.is_over.wait(0.05):
+            self.cluster.evict_page_cache()
 
     def inject_faults(self, faults: list[str], mean_gap_s: float) -> None:
         generator = random.Random(f"{self.options.seed} {faults}")
@@ -166,7 +157,8 @@ class Run:
                 with host.fault_lock:
                     self.inject_host_fault(fault, host, generator)
             else:
-                self.inject_node_fault(fault, generator)
+                self.record_leader_metrics()
+                self.cluster.inject_fault(fault, generator)
             self.recorder.record_event(
                 "fault", fault=fault, begin=begin, host=fault in HOST_FAULTS and host.name
             )
@@ -175,16 +167,26 @@ class Run:
         while not self.is_over.wait(agent.random.uniform(0, 2 * self.options.pause)):
             agent.run_step()
 
-    def start_thread(self, function: Callable[..., None], *arguments: object) -> threading.Thread:
-        def run_function() -> None:
-            try:
-                function(*arguments)
-            except Exception:  # noqa: BLE001 (the checker reports it)
-                self.recorder.record_event("violation", message=traceback.format_exc())
-
-        thread = threading.Thread(target=run_function, daemon=True)
-        thread.start()
-        return thread
+    def record_final_rows(self, clone: str, url: str) -> None:
+        self.recorder.run_as_admin(".", "clone", url, clone)
+        agents = [agent for agent in self.agents if agent.url == url]
+        outputs = [agent.run_command("verify")[1] for agent in agents]
+        outputs.append(self.recorder.run_as_admin(clone, "verify"))
+        commits = self.recorder.run_as_admin(clone, "log")["commits"]
+        commit_ids = {commit["id"] for commit in commits}
+        watchers = [watcher for watcher in self.watchers if watcher.url == url]
+        with suppress(TimeoutError):  # The checker lists what a watcher lacks.
+            wait_until(lambda: all(commit_ids <= watcher.commit_ids for watcher in watchers))
+        self.recorder.record_event(
+            "final",
+            url=url,
+            tables={
+                table: self.recorder.run_as_admin(clone, "sql", query)["rows"]
+                for table, query in FINAL_QUERIES.items()
+            },
+            commits=commits,
+            roots=[output.get("root_hash") for output in outputs],
+        )
 
     def record_final_state(self) -> None:
         for agent in self.agents * 2:
@@ -193,41 +195,45 @@ class Run:
                 self.recorder.record_event(
                     "violation", message=f"{agent.name} cannot sync after the faults"
                 )
+        self.run_as_admin(0, "sync")
+        operations = {
+            row["id"] for row in self.run_as_admin(0, "sql", "SELECT id FROM ledger")["rows"]
+        }
+        wait_until(lambda: all(server.operations == operations for server in self.servers))
         for index, url in enumerate(self.urls):
-            clone = f"final{index}"
-            self.recorder.run_command("clone", url, clone)
-            query = "SELECT id, ticket, cell, previous FROM ledger"
-            agents = [agent for agent in self.agents if agent.url == url]
-            outputs = [
-                agent.run_command("status" if agent.is_lazy else "verify")[1] for agent in agents
-            ]
-            outputs.append(self.recorder.run_command("-C", clone, "verify")[1])
-            self.recorder.record_event(
-                "final",
-                url=url,
-                rows=self.recorder.run_command("-C", clone, "sql", query)[1]["rows"],
-                commits=self.recorder.run_command("-C", clone, "log")[1]["commits"],
-                roots=[output.get("root_hash") for output in outputs],
-            )
+            self.record_final_rows(f"final{index}", url)
 
     def run_workload(self) -> None:
-        faults = self.options.faults.split(",")
-        threads = [self.start_thread(self.run_agent, agent) for agent in self.agents]
+        start_thread, faults = self.recorder.start_thread, self.options.faults.split(",")
+        for watcher in self.watchers:
+            start_thread(watcher.follow_feed, random.Random(f"{self.options.seed} {watcher.name}"))
+        for server in self.servers:
+            start_thread(server.observe_rows)
+        threads = [start_thread(self.run_agent, agent) for agent in self.agents]
         threads += [
-            self.start_thread(self.run_rollouts),
-            self.start_thread(
-                self.inject_faults, [fault for fault in faults if fault in HOST_FAULTS], 2
-            ),
-            self.start_thread(
-                self.inject_faults, [fault for fault in faults if fault in NODE_FAULTS], 4
-            ),
+            start_thread(self.run_rollouts),
+            start_thread(self.evict_page_cache),
+            start_thread(self.inject_faults, [it for it in faults if it in HOST_FAULTS], 2),
+            start_thread(self.inject_faults, [it for it in faults if it in NODE_FAULTS], 3),
         ]
         time.sleep(self.options.seconds)
         self.is_over.set()
         deadline = time.monotonic() + 150
         for thread in threads:
             thread.join(max(0, deadline - time.monotonic()))
+        if any(thread.is_alive() for thread in threads):
+            self.recorder.record_event("violation", message="a step runs 150 s after the faults")
         self.record_final_state()
+
+    def stop_processes(self) -> None:
+        self.is_over.set()
+        for watcher in self.watchers:
+            watcher.stop_watching()
+        for server in self.servers:
+            server.stop_serving()
+        for host in self.hosts:
+            host.kill_processes()
+        self.cluster.kill_nodes()
 
 
 def main() -> int:
@@ -237,18 +243,46 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=100)
     parser.add_argument("--hosts", type=int, default=2)
     parser.add_argument("--agents", type=int, default=10)
-    parser.add_argument("--lazy-clones", type=int, default=0)
+    parser.add_argument("--lazy-clones", type=int, default=5, help="how many agents are lazy")
     parser.add_argument(
         "--pause", type=float, default=0.15, help="mean pause between an agent's steps, in seconds"
     )
-    parser.add_argument("--faults", default=",".join(HOST_FAULTS + NODE_FAULTS))
+    parser.add_argument(
+        "--late-weight",
+        type=float,
+        default=1,
+        help="of a push from a new clone at an older version, beside 110 of other steps",
+    )
+    parser.add_argument("--servers", type=int, default=0, help="of `serve --follow`; needs psql")
+    parser.add_argument("--faults", help="comma-separated names; by default all that can run")
+    parser.add_argument("--node-limit", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument(
+        "--cold-disk",
+        action="store_true",
+        help="keep evicting the nodes' stores from the page cache",
+    )
+    parser.add_argument(
+        "--base-port", type=int, default=9701, help="the first port of the nodes and servers"
+    )
+    parser.add_argument(
+        "--unprivileged",
+        action="store_true",
+        help="use no namespaces and no disk images, and omit the faults that need them",
+    )
     options = parser.parse_args()
-    if os.getppid() > 1:
-        parser.error("the run must have its own namespaces; see README.md")
-    options.directory.mkdir(parents=True)
-    os.chdir(options.directory)
-    os.environ.update(HOME=str(Path.cwd()), TMPDIR=str(Path.cwd()), RAYON_NUM_THREADS="2")
-    Run(options).run_workload()
+    if options.faults is None:
+        unprivileged_faults = UNPRIVILEGED_HOST_FAULTS + UNPRIVILEGED_NODE_FAULTS
+        faults = unprivileged_faults if options.unprivileged else HOST_FAULTS + NODE_FAULTS
+        options.faults = ",".join(faults)
+    if os.getppid() > 1 and not options.unprivileged:
+        parser.error("the run must have its own namespaces, or --unprivileged; see README.md")
+    enter_directory(options.directory)
+    run = Run(options)
+    try:
+        run.create_clones()
+        run.run_workload()
+    finally:
+        run.stop_processes()
     return check_run(Path.cwd())
 
 

@@ -1,6 +1,6 @@
 //! The one cryptographic hash function, and distinct identifier types over its output.
 //!
-//! SHA-256 is faster than BLAKE3 on inputs of a row or a tree node; see `journal/hash-function.md`.
+//! SHA-256 is faster than BLAKE3 on inputs of a row or a tree node; see `journal/decisions/hash-function.md`.
 
 use sha2::{Digest, Sha256};
 

@@ -2,7 +2,7 @@
 //!
 //! mimalloc is faster in a node and in large statements, but its first allocations cost a short
 //! command a fifth more page faults. A process therefore moves to it after a number of allocations.
-//! Each block is freed and resized by the allocator that owns it. See `journal/process-start.md`.
+//! Each block is freed and resized by the allocator that owns it. See `journal/decisions/process-start.md`.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicUsize, Ordering};

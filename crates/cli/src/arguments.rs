@@ -21,7 +21,8 @@ Examples:
   anabranch log
 
 Exit status:
-  0 success, 1 failure, 2 usage, 3 conflict, 4 schema version, 5 unavailable (safe to retry)
+  0 success, 1 failure, 2 usage, 3 conflict, 4 schema version, 5 unavailable (safe to retry),
+  6 in doubt (the write may have taken effect)
 
 Run `anabranch help COMMAND` for a command's options and examples.";
 

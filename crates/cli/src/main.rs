@@ -1,7 +1,7 @@
 //! The `anabranch` command: parses arguments, calls the libraries and prints their results.
 //!
 //! Agents run one process for each command, so nothing here starts a thread or a runtime, or reads
-//! a file, unless the selected command needs it. See `journal/process-start.md`.
+//! a file, unless the selected command needs it. See `journal/decisions/process-start.md`.
 
 mod allocator;
 mod arguments;

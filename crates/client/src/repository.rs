@@ -497,7 +497,6 @@ impl Repository {
     /// Turns a lazy clone into a full one. What it reads does not change, but a stopped merge is forgotten.
     /// If the remote no longer has the rows of a branch, that keeps its commits as in [`Self::repair`], and
     /// the error names it.
-    #[doc(hidden)]
     pub fn fetch_complete(&self) -> Result<SyncReport> {
         maintenance::complete_clone(&self.storage, &self.connections)
     }
@@ -585,7 +584,7 @@ impl Repository {
     }
 
     /// Like [`Self::collect_due_garbage`], for a process that outlives the write which started it.
-    /// Before it removes files in the clone's directory, it waits long enough for a copy of the clone.
+    /// It removes no file that a copy of the clone may need, until the clone has been written again.
     pub fn collect_due_garbage_beside_copies(&self) -> Result<GarbageReport> {
         maintenance::collect_due_garbage(&self.storage, true)
     }

@@ -2,7 +2,7 @@
 //!
 //! A write passes between threads several times. On a nearly idle virtual machine each of them has
 //! to wait for a halted processor, which takes longer than its work. A worker that polls receives
-//! tasks and input at once. See `journal/push-latency.md`.
+//! tasks and input at once. See `journal/decisions/push-latency.md`.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};

@@ -4,7 +4,7 @@
 //! heartbeats, and then pings it over a connection of its own. The leader has *failed* if it refuses
 //! that connection, answers that it no longer leads, or stays silent for `election_timeout_max`.
 //! The verdict only starts a pre-vote (`crate::succession`), so a wrong one can cost an election, but
-//! never an entry. openraft's own timeout still covers every case. See `journal/fast-failover.md`.
+//! never an entry. openraft's own timeout still covers every case. See `journal/decisions/fast-failover.md`.
 
 use std::convert::Infallible;
 use std::future::pending;

@@ -4,8 +4,8 @@
 //! runs the protocol. This crate adds the log, the network, ordered proposals, batched reads, and
 //! the checks that make it safe to restart a node whose disk may have lost acknowledged writes.
 //!
-//! No safety property depends on a clock. `docs/replication.md` describes the behavior, and
-//! `journal/disk-loss-safety.md` gives the safety argument.
+//! No safety property depends on a clock. `docs/internals/replication.md` describes the behavior,
+//! and `journal/decisions/disk-loss-safety.md` gives the safety argument.
 
 mod application;
 mod applier;

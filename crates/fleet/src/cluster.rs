@@ -5,6 +5,7 @@ use std::io::Write;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
@@ -12,9 +13,11 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::driver::{Progress, RunDirectories};
+use crate::faults::shim::{ShimControl, build_shim};
 use crate::process::Process;
 use crate::product::{BULK_TIMEOUT, Product, convert_path};
 use crate::rekey::usage::Usage;
+use crate::sandboxes::link::DelayedLink;
 use crate::time::{MILLISECOND, SECOND, get_time, retry_until, sleep_until};
 
 const ELECTION_TIMEOUT: u64 = 60 * SECOND;
@@ -216,6 +219,27 @@ impl Cluster {
     ) -> Result<Self> {
         let addresses = if addresses.is_empty() { &find_free_addresses(3)? } else { addresses };
         Self::create_at(product, directories, addresses, true)?.start_voters()
+    }
+
+    /// Starts nodes that their peers and their clients reach only through the returned link.
+    pub fn start_distant(
+        product: &Product,
+        directories: &RunDirectories,
+        node_count: usize,
+        round_trip_ms: u64,
+    ) -> Result<(Self, DelayedLink)> {
+        let (mut cluster, path) =
+            (Self::create(product, directories, node_count, true)?, directories.work.path());
+        let addresses = Vec::from_iter(cluster.nodes.iter().map(|node| node.description.address));
+        let link = DelayedLink::start(&addresses, Duration::from_millis(round_trip_ms))?;
+        let control = ShimControl::create(path.join("shim-control"))?;
+        let variables = control.list_variables(&build_shim(path)?, &link.port_map);
+        for product in
+            cluster.nodes.iter_mut().map(|node| &mut node.product).chain([&mut cluster.client])
+        {
+            *product = product.with_variables(variables.clone());
+        }
+        Ok((cluster.start_voters()?, link))
     }
 
     fn start_voters(mut self) -> Result<Self> {

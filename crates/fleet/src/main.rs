@@ -1,5 +1,5 @@
 //! `fleet` generates a tracker database, drives a fleet of clones through a schema rollout, injects
-//! faults, and checks what every client was told. See `docs/testing.md`.
+//! faults, and checks what every client was told. See `docs/internals/testing.md`.
 
 mod branches;
 mod check;
@@ -221,8 +221,8 @@ fn run_command(arguments: Arguments) -> Result<bool> {
         },
         Some(Command::Sandboxes(options)) => {
             match sandboxes::measure_sandboxes(&options, &find_product()?)? {
-                report if prints_json => println!("{}", serde_json::to_string(&report)?),
-                report => print!("{report}"),
+                Some(report) if prints_json => println!("{}", serde_json::to_string(&report)?),
+                report => report.iter().for_each(|report| print!("{report}")),
             }
         }
         Some(Command::Delay { server, round_trip_ms }) => {

@@ -4,7 +4,6 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use postgres::config::SslMode;
@@ -16,14 +15,12 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::cluster::Cluster;
-use crate::driver::{DirectoryOptions, RunDirectories};
-use crate::faults::shim::{ShimControl, build_shim};
+use crate::driver::DirectoryOptions;
 use crate::process::Process;
 use crate::product::{Product, convert_path, get_first_cell};
 use crate::random::{Random, Stream};
 use crate::record::SyncOutput;
 use crate::report::Distribution;
-use crate::sandboxes::link::DelayedLink;
 use crate::time::{MILLISECOND, SECOND, get_time, sleep_for};
 
 const COMMAND_TIMEOUT: u64 = 60 * SECOND;
@@ -118,7 +115,8 @@ pub fn compare_with_postgres(
     product: &Product,
 ) -> Result<PostgresReport> {
     let directories = options.directories.create_directories()?;
-    let local = options.round_trip_ms.map(|it| start_distant_cluster(product, &directories, it));
+    let local =
+        options.round_trip_ms.map(|it| Cluster::start_distant(product, &directories, 3, it));
     let local = local.transpose()?;
     let (product, url) = match &local {
         Some((cluster, _)) => (&cluster.client, &cluster.database_url),
@@ -180,28 +178,6 @@ pub fn compare_with_postgres(
     query_value(&mut writers.postgres, &format!("DROP TABLE {table}"))?;
     let [serve, postgres_connection, command_line, psql] = durations.map(Distribution::new);
     Ok(PostgresReport { serve, postgres_connection, command_line, psql, has_sync_option })
-}
-
-/// Starts three nodes that their peers and their clients reach only through the returned link.
-fn start_distant_cluster(
-    product: &Product,
-    directories: &RunDirectories,
-    round_trip_ms: u64,
-) -> Result<(Cluster, DelayedLink)> {
-    let (mut cluster, path) =
-        (Cluster::create(product, directories, 3, true)?, directories.work.path());
-    let addresses = Vec::from_iter(cluster.nodes.iter().map(|node| node.description.address));
-    let link = DelayedLink::start(&addresses, Duration::from_millis(round_trip_ms))?;
-    let control = ShimControl::create(path.join("shim-control"))?;
-    let variables = control.list_variables(&build_shim(path)?, &link.port_map);
-    for product in
-        cluster.nodes.iter_mut().map(|node| &mut node.product).chain([&mut cluster.client])
-    {
-        *product = product.with_variables(variables.clone());
-    }
-    cluster.start_nodes()?;
-    cluster.wait_for_voters(COMMAND_TIMEOUT)?;
-    Ok((cluster, link))
 }
 
 impl Writers<'_> {

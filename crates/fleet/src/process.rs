@@ -9,12 +9,18 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 
 use crate::procfs::ProcessDirectory;
 use crate::time::{
     MILLISECOND, SECOND, SIGNAL_POLL_INTERVAL, check_interrupt, get_time, sleep_for,
 };
+
+/// Raises this process's soft limit of open files to the hard one.
+pub fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
 
 /// A child process that is stopped and reaped when dropped.
 pub struct Process {

@@ -1,6 +1,6 @@
 //! `fleet roofline`: measures the primitives that bound the product's speed on this machine.
 //!
-//! `journal/rooflines.md` gives the bound of each target in these primitives. Every figure is the
+//! `journal/checks/rooflines.md` gives the bound of each target in these primitives. Every figure is the
 //! median of repeated calls, so a short disturbance does not lower a roofline.
 
 use std::hint::black_box;

@@ -64,6 +64,9 @@ pub struct RunOptions {
     /// Nodes of the local cluster
     #[arg(long = "voters", value_name = "N", default_value_t = 3, conflicts_with = "url")]
     voter_count: usize,
+    /// Add this round trip to each link of the local cluster, except those of simulated clones
+    #[arg(long = "round-trip", value_name = "MILLISECONDS", conflicts_with = "url")]
+    round_trip_ms: Option<u64>,
     /// Kill the leader of the local cluster at this time in the run, and restart it 5 s later
     #[arg(long = "kill-leader-at", value_name = "SECONDS", conflicts_with = "url")]
     leader_kill_seconds: Option<u64>,
@@ -73,10 +76,21 @@ pub fn run_benchmark(options: &RunOptions, product: &Product) -> Result<Report> 
     let (workload, progress) = (&options.agents.workload, Progress::start());
     workload.validate()?;
     let directories = options.agents.directories.create_directories()?;
+    let _link;
     let (mut cluster, client, url) = match &options.url {
         Some(url) => (None, product.clone(), url.clone()),
         None => {
-            let cluster = Cluster::start(product, &directories, options.voter_count)?;
+            let cluster;
+            (cluster, _link) = match options.round_trip_ms {
+                Some(round_trip_ms) => Cluster::start_distant(
+                    product,
+                    &directories,
+                    options.voter_count,
+                    round_trip_ms,
+                )
+                .map(|(cluster, link)| (cluster, Some(link)))?,
+                None => (Cluster::start(product, &directories, options.voter_count)?, None),
+            };
             let (client, url) = (cluster.client.clone(), cluster.database_url.clone());
             (Some(cluster), client, url)
         }
@@ -194,7 +208,7 @@ pub fn run_host(options: HostOptions, product: &Product) -> Result<()> {
 }
 
 /// Returns `--start-time` in microseconds, unless it has passed.
-fn convert_start_time(unix_seconds: u32) -> Result<u64> {
+pub fn convert_start_time(unix_seconds: u32) -> Result<u64> {
     let start_time = u64::from(unix_seconds) * SECOND;
     let lateness = convert_to_seconds(get_time().saturating_sub(start_time));
     ensure!(lateness == 0.0, "cloning ended {lateness:.1} s after --start-time");

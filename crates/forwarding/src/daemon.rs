@@ -1,4 +1,4 @@
-//! The socket of a store's fetch daemon, and its messages. See `journal/automatic-daemon.md`.
+//! The socket of a store's fetch daemon, and its messages. See `journal/decisions/automatic-daemon.md`.
 //!
 //! The address depends only on the system user and the store, so they have one daemon, whatever the
 //! releases and environments of their commands. Binding it decides which command starts the daemon.

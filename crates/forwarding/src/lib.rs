@@ -1,4 +1,4 @@
-//! Forwards a command to a worker process of the fetch daemon. See `journal/command-forwarding.md`.
+//! Forwards a command to a worker process of the fetch daemon. See `journal/decisions/command-forwarding.md`.
 //!
 //! A worker runs one command at a time, with the client's stdout, stderr, current directory, token
 //! and author. Invariants:

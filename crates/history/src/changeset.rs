@@ -234,7 +234,8 @@ pub enum WriteKind {
     /// those writes, and whoever retracts one of them retracts this write too.
     Provisional,
     /// The insert of the new key of a row whose primary key a statement updated. The assigned key columns
-    /// are among its [`RowWrite::relative_columns`]. In format version 2, also the write to the former key.
+    /// are among its [`RowWrite::relative_columns`]. In format version 2, also the write to the former key,
+    /// which is decoded as [`Self::FormerKey`] if it is an update.
     KeyUpdate,
     /// In format version 3, an update that is the net change of an insert and of a delete whose
     /// `ON DELETE` actions ran.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anabranch_migrate::LineageMap;
 use anabranch_sql::ReadColumns;
 use anabranch_table::{
-    Column, ColumnId, Key, MergeRule, Row, RowChange, RowId, SchemaVersion, Snapshot, TableId,
-    TableSchema, Value,
+    Column, ColumnId, Key, MergeRule, Row, RowChange, RowId, Schema, SchemaVersion, Snapshot,
+    TableId, TableSchema, Value,
 };
 use anabranch_tree::{LayeredTree, NodeStore, Tree, persist_trees};
 use itertools::Itertools;
@@ -16,8 +16,8 @@ use crate::changeset::{edit_rows, read_row};
 use crate::history::{VersionRecord, get_table};
 use crate::record::record_bulk_write;
 use crate::{
-    BULK_ROW_COUNT, Branch, BulkWrite, Changeset, History, HistoryError, Result, RowDelta,
-    RowWrite, TableWrites, add_difference,
+    BULK_ROW_COUNT, Branch, BulkWrite, Changeset, History, HistoryError, InsertedChild, Result,
+    RowDelta, RowWrite, TableWrites, WriteKind, WriteMetadata, add_difference,
 };
 
 impl History {
@@ -114,6 +114,7 @@ fn join_deltas(
 pub(crate) struct TableConverter<'a> {
     nodes: &'a NodeStore,
     lineage_map: &'a LineageMap,
+    older_schema: &'a Schema,
     /// The table after the migration.
     pub source: &'a TableSchema,
     /// The table before it.
@@ -139,6 +140,7 @@ impl<'a> TableConverter<'a> {
         Ok(Some(Self {
             nodes: history.get_nodes(),
             lineage_map: &record.lineage_map,
+            older_schema: &older.schema,
             source,
             target: BaseView::new(history, branch, older.schema.version, target)?,
             input_rows: older.get_rows_tree(id),
@@ -154,6 +156,59 @@ impl<'a> TableConverter<'a> {
     /// A computed column may have another meaning before the migration, such as another unit.
     fn is_computed(&self, id: ColumnId) -> bool {
         self.lineage_map.is_computed(self.source.id, id)
+    }
+
+    /// Returns whether a write of `kind` can do without the cells that the migration has dropped or computed.
+    /// One that gives a key to another row cannot, because those cells would have to follow their row.
+    fn is_kind_convertible(&self, kind: WriteKind) -> bool {
+        let is_copied =
+            |column: &Column| self.has_column(column.id) && !self.is_computed(column.id);
+        !kind.is_reusing_key() || self.target.table.columns.iter().all(is_copied)
+    }
+
+    /// Returns whether the older version has the keys and the columns that `children` name.
+    fn are_children_convertible(&self, children: &[InsertedChild]) -> bool {
+        children.iter().all(|(row, column)| {
+            self.older_schema.get_table(row.table).is_some_and(|table| {
+                self.lineage_map.is_identity(table.id)
+                    && column.is_none_or(|id| table.get_column(id).is_some())
+            })
+        })
+    }
+
+    /// Returns whether `write` means the same in the older version.
+    fn is_write_convertible(&self, write: &RowWrite) -> Result<bool> {
+        let children = write.metadata.as_ref().map_or(&[][..], |it| &it.inserted_children);
+        let mut deltas = vec![write.delta.clone()];
+        // A reused key loses one row and gains another.
+        if let (RowDelta::Update(_), Some(row)) = (&write.delta, write.get_inserted_bytes()) {
+            deltas.extend([RowDelta::Delete(row.clone()), RowDelta::Insert(row.clone())]);
+        }
+        for delta in &deltas {
+            if !self.is_convertible(&write.key, delta)? {
+                return Ok(false);
+            }
+        }
+        Ok(self.is_kind_convertible(write.kind) && self.are_children_convertible(children))
+    }
+
+    /// Numbers the parents by the foreign keys of the older version, and omits those that it cannot name.
+    fn convert_parents(&self, metadata: &mut WriteMetadata) {
+        let indexes = self.source.foreign_keys.iter().map(|key| {
+            let mut older_keys = self.target.table.foreign_keys.iter();
+            let index = older_keys.position(|it| {
+                (&it.columns, it.parent_table, &it.parent_columns)
+                    == (&key.columns, key.parent_table, &key.parent_columns)
+            });
+            index.filter(|_| self.lineage_map.is_identity(key.parent_table))
+        });
+        let indexes = indexes.collect_vec();
+        metadata.parents.retain_mut(|parent| {
+            let index = indexes.get(parent.foreign_key_index as usize).copied().flatten();
+            index.inspect(|&index| parent.foreign_key_index = index as u32).is_some()
+        });
+        let mut older_indexes = 0..self.target.table.foreign_keys.len();
+        metadata.lacks_parents |= older_indexes.any(|index| !indexes.contains(&Some(index)));
     }
 
     fn is_convertible(&self, key: &Key, delta: &RowDelta) -> Result<bool> {
@@ -207,22 +262,42 @@ impl<'a> TableConverter<'a> {
     }
 
     pub fn convert_write(&self, write: &RowWrite) -> Result<Option<RowWrite>> {
-        if !self.is_convertible(&write.key, &write.delta)? {
+        if !self.is_write_convertible(write)? {
             return Ok(None);
         }
         let mut write = write.clone();
-        if let RowDelta::Insert(encoded) | RowDelta::Delete(encoded) = &mut write.delta {
+        let inserted_row = write.metadata.as_mut().and_then(|it| it.inserted_row.as_mut());
+        let encoded = match &mut write.delta {
+            RowDelta::Insert(encoded) | RowDelta::Delete(encoded) => Some(encoded),
+            RowDelta::Update(_) => inserted_row,
+        };
+        if let Some(encoded) = encoded {
             let row = self.convert_row(&self.source.decode_row(&write.key, encoded)?, None);
             *encoded = self.target.table.encode_row(&row);
         }
+        write.metadata.iter_mut().for_each(|metadata| self.convert_parents(metadata));
         write.relative_columns = self.select_kept_columns(&write.relative_columns);
         write.guarded_columns.clear();
-        write.observed_base = self.target.observe(&write.key, &write.delta)?;
-        Ok(Some(write))
+        write.with_observed_base(&self.target).map(Some)
     }
 
     fn convert_bulk_write(&self, write: &BulkWrite) -> Result<Option<BulkWrite>> {
         let (nodes, table) = (self.nodes, self.target.table);
+        let has_key_updates = write.has_only_key_updates()
+            || write.may_have_legacy_key_updates()
+            || !write.key_updates.is_empty();
+        if has_key_updates && !self.is_kind_convertible(WriteKind::KeyUpdate) {
+            return Ok(None);
+        }
+        for entry in write.list_metadata(nodes) {
+            let (_, entry) = entry?;
+            if !self.is_kind_convertible(entry.kind)
+                || !self.are_children_convertible(&entry.inserted_children)
+                || !entry.rewritten_columns.iter().all(|&id| self.has_column(id))
+            {
+                return Ok(None);
+            }
+        }
         let input_rows = self.input_rows.compact(&nodes.with_write_through())?;
         let mut trees = [input_rows.clone(), input_rows];
         for batch in &write.diff_rows(nodes, self.source).chunks(BULK_ROW_COUNT) {

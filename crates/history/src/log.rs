@@ -119,11 +119,11 @@ impl Branch {
         Ok(Some(Entry::decode_start(&encoded)?))
     }
 
-    /// Returns whether release 0.1.0 has written the first entry, or that entry cannot be read.
+    /// Returns whether the first entry has format version 1 or 2, or cannot be read.
     pub fn has_legacy_entries(&self, nodes: &NodeStore) -> bool {
         let entries = self.read_encoded_entries(nodes, 1..=1, Direction::Forward);
         let first = entries.and_then(|mut entries| entries.next().transpose());
-        first.map_or(true, |record| record.is_some_and(|it| it.first() == Some(&1)))
+        first.map_or(true, |record| record.is_some_and(|it| matches!(it.first(), Some(1 | 2))))
     }
 
     /// Returns the encoded entries with the given indexes, in `direction`.

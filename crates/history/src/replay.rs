@@ -83,6 +83,7 @@ impl PendingEffect<'_, RowDelta> {
             Ok(RowChange { key: key.clone(), before, after })
         };
         let deltas = self.sort_changes();
+        rows.get_canonical_layer().start_key_reads(nodes, deltas.iter().map(|(key, _)| &key.0))?;
         let mut groups = deltas.chunk_by(|left, right| left.0 == right.0).collect_vec();
         let mut changes = drain_and_map(
             &mut groups,

@@ -9,7 +9,8 @@ use pulldown_cmark::{CodeBlockKind, Event, Options, Parser, Tag, TagEnd};
 
 pub use self::options::Program;
 
-/// Returns the path of `name` among the outside data sets that `docs/testing.md` describes.
+/// Returns the path of `name` among the outside data sets that `docs/internals/testing.md`
+/// describes.
 ///
 /// # Panics
 ///
@@ -44,11 +45,14 @@ fn get_repository_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
-/// Returns `README.md`, then `CHANGELOG.md` and the pages in `docs/`.
+/// Returns `README.md`, and then all other pages of the manual.
 pub fn read_pages() -> io::Result<Vec<Page>> {
-    let mut paths = vec![PathBuf::from("README.md"), PathBuf::from("CHANGELOG.md")];
-    for entry in get_repository_directory().join("docs").read_dir()? {
-        paths.push(Path::new("docs").join(entry?.file_name()));
+    let mut paths =
+        Vec::from(["README.md", "CHANGELOG.md", "crates/fleet/README.md"].map(PathBuf::from));
+    for directory in ["docs", "docs/internals"].map(Path::new) {
+        for entry in get_repository_directory().join(directory).read_dir()? {
+            paths.push(directory.join(entry?.file_name()));
+        }
     }
     paths.iter().filter(|path| is_markdown(path)).map(|path| Page::read(path)).collect()
 }

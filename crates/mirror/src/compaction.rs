@@ -6,23 +6,22 @@
 
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anabranch_history::Branch;
-use anabranch_store::{BulkPriority, ChunkStore, poll_until_some};
+use anabranch_store::{BulkPriority, ChunkStore};
 use anabranch_tree::{DeltaScope, NodeStore};
 
 use crate::catalog::{REFERENCE_PREFIX, narrow_reference};
 use crate::lock::{MIN_WRITER_TIMEOUT, MirrorLock, WaitOptions};
 use crate::mismatch::reject_wrong_rows;
 use crate::tail::Tail;
+use crate::work_lock::WorkLock;
 use crate::{Mirror, MirrorError, MirrorStore, Mirrors, Result, VersionRange, Warning};
 
 /// The time that another process's compaction gets for each edit, before it is taken as paused. One on
 /// a throttled disk with a cold page cache takes 200 µs.
 const EDIT_TIMEOUT: Duration = Duration::from_millis(1);
-const POLL_INTERVALS: std::ops::RangeInclusive<Duration> =
-    Duration::from_millis(1)..=Duration::from_millis(50);
 /// The time from a failed background compaction to the next.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// From this many edits on, the result gets a segment of its own and is written sequentially. In the
@@ -91,17 +90,17 @@ impl<'a> Compactor<'a> {
             return Ok(Some(start));
         }
         let edit_count = u32::try_from(start.branch.sum_deltas().edit_count).unwrap_or(u32::MAX);
-        let deadline = Instant::now() + MIN_WRITER_TIMEOUT + EDIT_TIMEOUT * edit_count;
-        let _lock = poll_until_some(POLL_INTERVALS, || -> Result<_> {
-            let lock = self.lock.try_acquire_compaction()?;
-            Ok((lock.is_some() || Instant::now() >= deadline).then_some(lock))
-        })?;
+        let (name, timeout) = (
+            format!("{}-compaction", self.lock.reference),
+            MIN_WRITER_TIMEOUT + EDIT_TIMEOUT * edit_count,
+        );
+        let _lock = WorkLock::new(&self.store.chunks, name, timeout).acquire()?;
         match self.read_mirror()? {
             Some(source) if source.branch.has_deltas() => {
                 let build_trees = || self.build_trees(&source.branch);
                 let compacted = match priority {
                     BulkPriority::Normal => build_trees()?,
-                    _ => self.store.run_in_background(build_trees)?,
+                    _ => self.store.run_in_pool(BulkPriority::Low, build_trees)?,
                 };
                 self.publish_trees(source, compacted.clone()).map(|()| Some(compacted))
             }

@@ -15,7 +15,7 @@ use crate::{
 
 /// How long the daemon pauses when it cannot advance.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// The least time between two batches, each of which syncs the disk. See `journal/daemon-batches.md`.
+/// The least time between two batches, each of which syncs the disk. See `journal/decisions/daemon-batches.md`.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Applies a remote branch's entries to a store as they appear. It moves to a new schema version

@@ -2,15 +2,15 @@
 //!
 //! Advancing a mirror takes its lock and syncs a segment. The fetch daemon does that for the same
 //! entries a moment later. So the clone pins the durable mirror, and keeps the reply's entries as
-//! private deltas, which fit in its state file. See `journal/mirror-deltas.md`.
+//! private deltas, which fit in its state file. See `journal/decisions/mirror-deltas.md`.
 
 use anabranch_base::Record;
 use anabranch_history::{Branch, Entry, History};
 use anabranch_protocol::{EntryBlock, SyncReply};
-use anabranch_tree::DeltaScope;
+use anabranch_tree::{DeltaScope, Direction};
 
 use crate::writer::APPLYING_PHASE;
-use crate::{Mirror, Mirrors, PreparedPull, Result};
+use crate::{Mirror, Mirrors, PreparedPull, Result, VersionRange};
 
 /// The most entries and bytes of deltas in an extension. More would leave too little of the state
 /// file to the clone's next commits, each of which also writes the extension again.
@@ -58,5 +58,32 @@ impl Mirrors {
             self.get_store().report_progress(APPLYING_PHASE, entry_count, entry_count);
         }
         Ok(extended.map(|branch| (mirror, branch)))
+    }
+
+    /// Appends to the stored mirror the entries up to `last_index` that `branch` has as an extension, before
+    /// its clone drops them. `branch` is read through `history`. The caller holds a write guard.
+    pub fn store_extension(
+        &self,
+        history: &History,
+        branch: &Branch,
+        last_index: u64,
+    ) -> Result<()> {
+        let (catalog, store) = (self.get_catalog(), self.get_store());
+        let version = branch.get_version_at(last_index);
+        let Some(mirror) = catalog.read_mirror(VersionRange::from_version(version))? else {
+            return Ok(());
+        };
+        if !(1..=MAX_ENTRY_COUNT).contains(&last_index.saturating_sub(mirror.get_last_index())) {
+            return Ok(());
+        }
+        let indexes = mirror.get_last_index() + 1..=last_index;
+        let entries = branch.read_entries(history.get_nodes(), indexes, Direction::Forward)?;
+        let entries: Vec<Entry> = entries.collect::<Result<_, _>>()?;
+        if entries.iter().all(|entry| entry.has_only_row_changes(version)) {
+            let extended =
+                store.history.defer_entries(&mirror.branch, &entries, DeltaScope::Shared)?;
+            store.request_compaction(&catalog.publish_branch(&extended)?.branch);
+        }
+        Ok(())
     }
 }

@@ -36,6 +36,7 @@ mod upgrade_builder;
 mod verdicts;
 mod warning;
 mod wide_mirrors;
+mod work_lock;
 mod writer;
 
 pub use catalog::{

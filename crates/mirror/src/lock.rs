@@ -2,7 +2,7 @@
 //!
 //! A lock is the right to continue the mirror from one entry. A paused writer therefore delays the
 //! others only until one of them has moved the mirror. The locks only avoid duplicate work, so
-//! every wait has a timeout. See `journal/waiting-for-a-mirror.md`.
+//! every wait has a timeout. See `journal/decisions/waiting-for-a-mirror.md`.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
@@ -58,11 +58,6 @@ impl MirrorLock<'_> {
     /// Returns whether another process is continuing `mirror`.
     pub fn has_writer(&self, mirror: &Mirror) -> bool {
         self.is_locked(&self.format_writer_name(mirror, 0))
-    }
-
-    /// Takes the right to compact the mirror, unless another process has it.
-    pub fn try_acquire_compaction(&self) -> Result<Option<Lock>> {
-        Ok(self.store.try_polled_lock(&format!("{}-compaction", self.reference))?)
     }
 
     /// Takes the right to continue `mirror` after `replaced_count` writers have timed out on it.

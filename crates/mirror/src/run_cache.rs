@@ -1,28 +1,31 @@
 //! Runs each large migration once for a whole store.
 //!
 //! A result is a run on some input; its users propagate it to their own rows. The store also keeps
-//! the input of an unfinished run, so that any process can resume it from its checkpoints. The
-//! process that runs it writes a heartbeat. If that stops, a waiting process does the work itself.
+//! the input of an unfinished run, so that any process can resume it from its checkpoints.
+//!
+//! One process at a time runs the migration, or propagates the result over the fleet's commits, because
+//! either can take the whole memory limit. It writes a heartbeat. If that stops, a waiting process
+//! replaces it.
 
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anabranch_base::{ErrorCode, decode_prefix, encode};
 use anabranch_history::{Branch, Entry, History, HistoryError, Upgrade};
 use anabranch_migrate::{MigrateError, MigrationRun, Plan};
 use anabranch_store::{
-    BulkPriority, ChunkHash, ChunkStore, CopyOptions, OpenMode, copy_missing_chunks,
+    BulkPriority, ChunkHash, ChunkStore, CopyOptions, Lock, OpenMode, copy_missing_chunks,
     poll_until_some,
 };
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot};
-use anabranch_tree::BulkContext;
+use anabranch_tree::{BulkContext, NodeStore};
 use parking_lot::Mutex;
 
 use crate::catalog::list_reference_hashes;
+use crate::work_lock::{POLL_INTERVALS, WorkLock};
 use crate::{MirrorError, MirrorStore, Progress, Result, get_scratch_directory};
 
 const RESULT_PREFIX: &str = "migration-";
@@ -34,11 +37,11 @@ const WAITER_PREFIX: &str = "waiter-";
 const SHARED_ROW_COUNT: u64 = 5000;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-const POLL_INTERVALS: RangeInclusive<Duration> =
-    Duration::from_millis(10)..=Duration::from_millis(50);
 
 /// A migrator without a heartbeat for this long is taken as paused.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for a process that propagates the result, which usually takes milliseconds.
+const PROPAGATION_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A run of a migration on some input.
 pub struct CachedRun {
@@ -54,6 +57,14 @@ pub struct RunCache<'a> {
     plan: &'a Plan,
     is_cancelled: &'a (dyn Fn() -> bool + Sync),
     is_background: bool,
+}
+
+/// The end of a wait for the process that works on the store's result.
+enum WaitOutcome {
+    /// The store has the awaited result.
+    Stored(CachedRun),
+    /// This process does the work. The flag says whether it replaces a process that has stalled.
+    Locked(Lock, bool),
 }
 
 /// Returns the upgrades that bring `start` to `version` of the chain of `source`, and their pins.
@@ -97,6 +108,10 @@ fn read_heartbeat(store: &MirrorStore, chain_hash: &ChainHash) -> Option<(u64, P
     let bytes =
         store.chunks.get_file_system().read_file(&get_heartbeat_path(store, chain_hash)).ok()?;
     decode_prefix("heartbeat", &bytes).ok()
+}
+
+fn remove_heartbeat(store: &MirrorStore, chain_hash: &ChainHash) {
+    store.chunks.get_file_system().remove_file(&get_heartbeat_path(store, chain_hash)).ok();
 }
 
 impl<'a> RunCache<'a> {
@@ -173,18 +188,57 @@ impl<'a> RunCache<'a> {
         Ok(store.chunks.delete_reference(&get_name(RESULT_PREFIX, version, chain_hash))?)
     }
 
-    /// Makes the store's result a run on `input`, which the shared store holds.
-    pub(crate) fn advance_result(&self, input: &Snapshot) -> Result<()> {
+    /// Makes the store's result a run on `input`, which the shared store holds, and returns that run.
+    pub(crate) fn advance_result(
+        &self,
+        input: &Snapshot,
+        complete_roots: &[ChunkHash],
+    ) -> Result<MigrationRun> {
         let history = &self.store.history;
-        let CachedRun { run, pin } = self.get_or_compute_run(history, input, &[])?;
-        let current = self.plan.propagate(history.get_context(), &run, input)?;
-        // Another process may have stored the run on the final input meanwhile.
-        if current.get_input_root() != run.get_input_root()
-            && self.store.chunks.read_reference(&self.get_name(RESULT_PREFIX))? == pin
-        {
-            self.publish(&current)?;
+        let cached = self.get_or_compute_run(history, input, complete_roots)?;
+        if cached.pin.is_none() || self.store.lazy_source.is_some() {
+            return Ok(cached.run);
         }
-        Ok(())
+        let root = input.compute_root_hash(history.get_nodes()).map_err(HistoryError::from)?;
+        let is_current = |run: &MigrationRun| run.get_input_root() == root;
+        let _lock = match self.wait_for_lock(history, PROPAGATION_STALL_TIMEOUT, is_current)? {
+            WaitOutcome::Stored(cached) => return Ok(cached.run),
+            WaitOutcome::Locked(lock, _) => lock,
+        };
+        let start = self.read_result()?.unwrap_or(cached);
+        let current =
+            self.propagate_and_store(&self.store.create_bulk_nodes()?, &start.run, input)?;
+        // A process that has replaced this one may have stored the run on the final input.
+        if !self.is_background
+            || self.store.chunks.read_reference(&self.get_name(RESULT_PREFIX))? == start.pin
+        {
+            self.write_result(&current)?;
+        }
+        Ok(current.run)
+    }
+
+    /// Propagates `run` to `input`, and makes the result durable through `nodes`, which writes to the shared
+    /// store.
+    fn propagate_and_store(
+        &self,
+        nodes: &NodeStore,
+        run: &MigrationRun,
+        input: &Snapshot,
+    ) -> Result<CachedRun> {
+        let history = &self.store.history;
+        // Commands wait for this, because it has no checkpoints. It must therefore not starve.
+        let priority = if self.is_background { BulkPriority::Low } else { BulkPriority::Normal };
+        let context = history.get_context().clone().with_nodes(nodes).with_priority(priority);
+        let result = self.run_with_heartbeat(context, self.is_cancelled, |context| {
+            self.store.run_in_pool(priority, || {
+                let run = self.plan.propagate(context, run, input)?;
+                let hash = nodes.put_object(&run, &[])?;
+                nodes.get_chunk_store().sync()?;
+                Ok(CachedRun { run: run.to_stored(), pin: Some(hash) })
+            })
+        });
+        remove_heartbeat(self.store, &self.plan.schema().chain_hash);
+        result
     }
 
     fn get_name(&self, prefix: &str) -> String {
@@ -211,17 +265,10 @@ impl<'a> RunCache<'a> {
         let (history, version) = (&self.store.history, self.plan.schema().version);
         let input = history.get_head(branch)?;
         let apply = || -> Result<Branch> {
-            let run = self.get_or_compute_run(history, &input, complete_roots)?.run;
-            let upgraded = history.apply_upgrade(branch, entry, &run).map_err(MirrorError::from);
+            let upgraded = (self.advance_result(&input, complete_roots))
+                .and_then(|run| Ok(history.apply_upgrade(branch, entry, &run)?));
             if upgraded.as_ref().is_err_and(is_divergence) {
                 self.store.chunks.delete_reference(&self.get_name(RESULT_PREFIX))?;
-            }
-            // Its users are closer to this state than to the one that the result was first built from.
-            if let Some(current) = upgraded.as_ref().ok().and_then(|it| it.get_run(version))
-                && is_large(&input)
-                && current.get_input_root() != run.get_input_root()
-            {
-                self.publish(current)?;
             }
             upgraded
         };
@@ -236,16 +283,16 @@ impl<'a> RunCache<'a> {
         })
     }
 
-    fn store_run(&self, run: &MigrationRun) -> Result<CachedRun> {
-        let hash = self.store.history.get_nodes().put_object(run, &[])?;
-        self.store.chunks.sync()?;
-        Ok(CachedRun { run: run.to_stored(), pin: Some(hash) })
+    fn write_result(&self, stored: &CachedRun) -> Result<()> {
+        let name = self.get_name(RESULT_PREFIX);
+        Ok(stored.pin.iter().try_for_each(|hash| self.store.chunks.write_reference(&name, hash))?)
     }
 
     fn publish(&self, run: &MigrationRun) -> Result<CachedRun> {
-        let (stored, name) = (self.store_run(run)?, self.get_name(RESULT_PREFIX));
-        stored.pin.iter().try_for_each(|hash| self.store.chunks.write_reference(&name, hash))?;
-        Ok(stored)
+        let hash = self.store.history.get_nodes().put_object(run, &[])?;
+        self.store.chunks.sync()?;
+        let stored = CachedRun { run: run.to_stored(), pin: Some(hash) };
+        self.write_result(&stored).map(|()| stored)
     }
 
     /// Returns the store's result, after running the migration if there is none. `input` is read
@@ -268,47 +315,17 @@ impl<'a> RunCache<'a> {
         if !is_large(input) || self.store.lazy_source.is_some() {
             return Ok(CachedRun { run: self.plan.run(history.get_context(), input)?, pin: None });
         }
-        let chain_hash = &self.plan.schema().chain_hash;
-        let (mut heartbeat, mut heartbeat_time) = (None, Instant::now());
-        let mut waiter_lock = None;
-        // The wait ends without the lock if there is a result, or if its holder has stalled.
-        let lock = poll_until_some(POLL_INTERVALS, || {
-            if self.read_result()?.is_some() {
-                return Ok(Some(None));
-            }
-            if self.should_yield() {
-                return Err(MirrorError::CancelledMigration(self.plan.schema().version));
-            }
-            let lock = self.store.chunks.try_polled_lock(&self.get_name(RESULT_PREFIX))?;
-            if lock.is_some() || heartbeat_time.elapsed() > STALL_TIMEOUT {
-                return Ok(Some(lock));
-            }
-            if (self.is_cancelled)() {
-                return Err(MirrorError::CancelledMigration(self.plan.schema().version));
-            }
-            if !self.is_background && waiter_lock.is_none() {
-                waiter_lock = self.store.chunks.try_polled_lock(&self.get_name(WAITER_PREFIX))?;
-            }
-            let latest = read_heartbeat(self.store, chain_hash);
-            if let Some((_, Progress { phase, done, total })) = &latest {
-                history.get_context().report_progress(anabranch_tree::bulk::Progress {
-                    phase,
-                    done: *done,
-                    total: *total,
-                });
-            }
-            if latest != heartbeat {
-                (heartbeat, heartbeat_time) = (latest, Instant::now());
-            }
-            Ok(None)
-        })?;
-        if let Some(cached) = self.read_result()? {
-            return Ok(cached);
-        }
+        let (_lock, is_replacement) = match self.wait_for_lock(history, STALL_TIMEOUT, |_| true)? {
+            WaitOutcome::Stored(cached) => return Ok(cached),
+            WaitOutcome::Locked(lock, is_replacement) => (lock, is_replacement),
+        };
         let store_input = || self.store_input(history, input, complete_roots);
-        if lock.is_none() {
+        if is_replacement {
             let source = self.store.history.get_nodes().get_object(&store_input()?)?;
-            return self.publish(&self.plan.run(self.store.history.get_context(), &source)?);
+            let context = self.store.history.get_context().clone();
+            return self.run_with_heartbeat(context, self.is_cancelled, |context| {
+                self.publish(&self.plan.run(context, &source)?)
+            });
         }
         if let Some(source) = self.store.chunks.read_reference(&self.get_name(SOURCE_PREFIX))? {
             match self.run_with_checkpoints(source) {
@@ -337,7 +354,54 @@ impl<'a> RunCache<'a> {
         }
         let input =
             shared.get_nodes().get_object(&self.store_input(history, input, complete_roots)?)?;
-        self.store_run(&self.plan.propagate(shared.get_context(), &cached.run, &input)?)
+        let _turn = self.wait_for_lock(history, PROPAGATION_STALL_TIMEOUT, |_| false)?;
+        // A bulk writer would store again the chunks that another clone's propagation has written.
+        self.propagate_and_store(shared.get_nodes(), &cached.run, &input)
+    }
+
+    /// Waits until the store has a result that `is_usable` accepts, or until this process may work on one.
+    /// Meanwhile `history` receives the progress of the process that does.
+    fn wait_for_lock(
+        &self,
+        history: &History,
+        stall_timeout: Duration,
+        is_usable: impl Fn(&MigrationRun) -> bool,
+    ) -> Result<WaitOutcome> {
+        let (chunks, schema) = (&self.store.chunks, self.plan.schema());
+        let mut work_lock = WorkLock::new(chunks, self.get_name(RESULT_PREFIX), stall_timeout);
+        let (mut heartbeat, mut waiter_lock) = (None, None);
+        let find_result = || self.read_result().map(|it| it.filter(|it| is_usable(&it.run)));
+        poll_until_some(POLL_INTERVALS, || {
+            if let Some(cached) = find_result()? {
+                return Ok(Some(WaitOutcome::Stored(cached)));
+            }
+            if self.should_yield() {
+                return Err(MirrorError::CancelledMigration(schema.version));
+            }
+            let latest = read_heartbeat(self.store, &schema.chain_hash);
+            if latest != heartbeat {
+                heartbeat = latest;
+                work_lock.record_progress();
+            }
+            if let Some(lock) = work_lock.try_acquire()? {
+                // The previous holder stores its result before it releases the lock.
+                let locked = WaitOutcome::Locked(lock, work_lock.has_replaced_holder());
+                return Ok(Some(find_result()?.map_or(locked, WaitOutcome::Stored)));
+            }
+            if (self.is_cancelled)() {
+                return Err(MirrorError::CancelledMigration(schema.version));
+            }
+            if !self.is_background && waiter_lock.is_none() {
+                waiter_lock = chunks.try_polled_lock(&self.get_name(WAITER_PREFIX))?;
+            }
+            if let Some((_, Progress { phase, done, total })) = &heartbeat
+                && !phase.is_empty()
+            {
+                let progress = anabranch_tree::bulk::Progress { phase, done: *done, total: *total };
+                history.get_context().report_progress(progress);
+            }
+            Ok(None)
+        })
     }
 
     /// Returns whether this is a background run whose result a command waits for.
@@ -365,34 +429,52 @@ impl<'a> RunCache<'a> {
         Ok(self.store.chunks.sync().map(|()| hash)?)
     }
 
-    fn run_with_checkpoints(&self, source: ChunkHash) -> Result<CachedRun> {
-        let (store, schema) = (self.store, self.plan.schema());
-        let input: Snapshot = store.history.get_nodes().get_object(&source)?;
+    /// Calls `run` with `context`, while another thread writes its progress as the heartbeat and cancels
+    /// it once `is_cancelled`.
+    fn run_with_heartbeat<T>(
+        &self,
+        context: BulkContext,
+        is_cancelled: &(dyn Fn() -> bool + Sync),
+        run: impl FnOnce(&BulkContext) -> Result<T>,
+    ) -> Result<T> {
+        let (file_system, outer) = (self.store.chunks.get_file_system(), context.clone());
+        let path = get_heartbeat_path(self.store, &self.plan.schema().chain_hash);
         let (progress, cancellation) =
             (Arc::new(Mutex::new(Progress::default())), Arc::new(AtomicBool::new(false)));
-        let (outer, latest) = (store.history.get_context().clone(), Arc::clone(&progress));
+        let latest = Arc::clone(&progress);
         let context =
-            create_context(store, &schema.chain_hash).with_cancellation(Arc::clone(&cancellation));
-        let context = context.with_progress(move |progress| {
-            *latest.lock() = anabranch_tree::bulk::Progress { ..progress }.into();
-            outer.report_progress(progress);
-        });
-        let result = std::thread::scope(|scope| {
+            context.with_cancellation(Arc::clone(&cancellation)).with_progress(move |progress| {
+                *latest.lock() = progress.into();
+                outer.report_progress(progress);
+            });
+        std::thread::scope(|scope| {
             let (_sender, receiver) = channel::<()>();
             scope.spawn(move || {
                 let mut counter = 0_u64;
                 while receiver.recv_timeout(HEARTBEAT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                    counter += 1;
-                    let path = get_heartbeat_path(store, &schema.chain_hash);
-                    let bytes = encode(&(counter, progress.lock().clone()));
                     // Without a heartbeat, waiting processes only repeat the work.
-                    let file = store.chunks.get_file_system().open(&path, OpenMode::OpenOrCreate);
+                    if counter == 0 {
+                        let directory = get_scratch_directory(&self.store.chunks);
+                        file_system.create_directory_all(&directory).ok();
+                    }
+                    counter += 1;
+                    let bytes = encode(&(counter, progress.lock().clone()));
+                    let file = file_system.open(&path, OpenMode::OpenOrCreate);
                     file.and_then(|file| file.write_all_at(&bytes, 0)).ok();
-                    cancellation
-                        .fetch_or((self.is_cancelled)() || self.should_yield(), Ordering::Relaxed);
+                    cancellation.fetch_or(is_cancelled(), Ordering::Relaxed);
                 }
             });
-            let run = || self.plan.run(&context, &input);
+            run(&context)
+        })
+    }
+
+    fn run_with_checkpoints(&self, source: ChunkHash) -> Result<CachedRun> {
+        let (store, schema) = (self.store, self.plan.schema());
+        let input: Snapshot = store.history.get_nodes().get_object(&source)?;
+        let is_cancelled = || (self.is_cancelled)() || self.should_yield();
+        let context = create_context(store, &schema.chain_hash);
+        let result = self.run_with_heartbeat(context, &is_cancelled, |context| {
+            let run = || self.plan.run(context, &input);
             // The mirror keeps the input, and a collection is requested when its version is released.
             let run = if self.is_background { store.chunks.run_live_write(run) } else { run() };
             self.publish(&run?)
@@ -434,6 +516,6 @@ fn create_context(store: &MirrorStore, chain_hash: &ChainHash) -> BulkContext {
 
 fn clear_work(store: &MirrorStore, version: SchemaVersion, chain_hash: &ChainHash) -> Result<()> {
     create_context(store, chain_hash).clear_checkpoints()?;
-    store.chunks.get_file_system().remove_file(&get_heartbeat_path(store, chain_hash)).ok();
+    remove_heartbeat(store, chain_hash);
     Ok(store.chunks.delete_reference(&get_name(SOURCE_PREFIX, version, chain_hash))?)
 }

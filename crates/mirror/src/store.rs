@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anabranch_history::{Branch, History};
-use anabranch_store::{BulkPriority, DiskStore};
+use anabranch_store::{BulkPriority, ChunkStore, DiskStore};
 use anabranch_tree::NodeStore;
 
 use crate::{LazySource, Progress, ProgressCallback, Result, TailPolicy, Warning, WarningCallback};
@@ -57,12 +57,24 @@ impl MirrorStore {
         Ok(Self { chunks, history: History::new(context), local_source: None, ..self.clone() })
     }
 
-    /// Calls `run` in a thread pool of low priority, for work with scattered reads. The global pool
-    /// is left to the pulls.
-    pub(crate) fn run_in_background<T: Send>(&self, run: impl Fn() -> T + Sync) -> T {
+    /// Returns a node store that writes a large result sequentially while it is built, to a segment that no
+    /// pull has to sync. The caller syncs its chunk store.
+    pub(crate) fn create_bulk_nodes(&self) -> Result<NodeStore> {
+        let writer = self.chunks.create_bulk_writer()?;
+        Ok(self.history.get_nodes().with_chunk_store(writer).with_write_through())
+    }
+
+    /// Calls `run` in a thread pool of `priority`, for work with scattered reads. The global pool is left
+    /// to the pulls. Below normal priority, the pool has a quarter of the threads.
+    pub(crate) fn run_in_pool<T: Send>(
+        &self,
+        priority: BulkPriority,
+        run: impl Fn() -> T + Sync,
+    ) -> T {
+        let divisor = if priority == BulkPriority::Normal { 1 } else { 4 };
         let builder = rayon::ThreadPoolBuilder::new()
-            .num_threads(self.history.get_context().get_thread_count().div_ceil(4))
-            .start_handler(|_| BulkPriority::Low.apply_to_current_thread());
+            .num_threads(self.history.get_context().get_thread_count().div_ceil(divisor))
+            .start_handler(move |_| priority.apply_to_current_thread());
         builder.build().map_or_else(|_| run(), |pool| pool.install(&run))
     }
 

@@ -1,5 +1,5 @@
 //! Measures and limits a mirror's *tail*: the entries whose rows are deltas that no root hash has
-//! verified yet. `journal/mirror-deltas.md` has the measurements behind the limits.
+//! verified yet. `journal/decisions/mirror-deltas.md` has the measurements behind the limits.
 
 use std::time::Duration;
 

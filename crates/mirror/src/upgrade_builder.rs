@@ -2,7 +2,7 @@
 //!
 //! The build starts when a reply announces the version. Until the remote switches, the result is
 //! propagated to the mirror's head again and again, so the switch adds only the last few commits.
-//! Nothing depends on it: it only fills the [`RunCache`]. See `journal/building-ahead.md`.
+//! Nothing depends on it: it only fills the [`RunCache`]. See `journal/decisions/building-ahead.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -22,10 +22,10 @@ use crate::{
 
 /// The least pause between two propagations.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
-/// A pause is at least this many times as long as the propagation before it.
+/// A pause is this many times as long as the propagation before it, within its limits.
 const FOLLOW_PAUSE_FACTOR: u32 = 2;
-/// The most propagations that may shrink the lag before the build is reported as finished.
-const MAX_CATCH_UP_COUNT: u32 = 8;
+/// The commits of a pause lengthen the next propagation, so unlimited pauses could grow without end.
+const MAX_FOLLOW_PAUSE: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A low estimate of the disk space that a migration needs for each row that it reads.
 const BYTES_PER_ROW: u64 = 128;
@@ -188,7 +188,7 @@ impl BuildJob {
     }
 
     fn follow_mirror(&mut self) -> Result<()> {
-        let mut catch_up_count = 0;
+        let mut previous_duration = Duration::MAX;
         while !self.state.should_stop() {
             let (start_time, is_final) =
                 (Instant::now(), self.state.is_published.load(Ordering::Relaxed));
@@ -208,12 +208,13 @@ impl BuildJob {
                 }
                 Err(error) => return Err(error),
             }
-            catch_up_count += u32::from(catch_up_count < MAX_CATCH_UP_COUNT);
             let duration = start_time.elapsed();
-            if duration < FOLLOW_INTERVAL || catch_up_count == MAX_CATCH_UP_COUNT {
+            if self.state.is_finished() || has_caught_up(duration, previous_duration) {
                 self.state.is_finished.store(true, Ordering::Relaxed);
-                std::thread::park_timeout(FOLLOW_INTERVAL.max(duration * FOLLOW_PAUSE_FACTOR));
+                let pause = duration * FOLLOW_PAUSE_FACTOR;
+                std::thread::park_timeout(pause.clamp(FOLLOW_INTERVAL, MAX_FOLLOW_PAUSE));
             }
+            previous_duration = duration;
         }
         Ok(())
     }
@@ -236,7 +237,7 @@ impl BuildJob {
         }
         let should_stop = || state.should_stop();
         let cache = RunCache::new(&store, &plan).with_suspension(&should_stop);
-        store.run_in_background(|| cache.advance_result(&input))?;
+        cache.advance_result(&input, &[])?;
         // Each propagation of such a plan repeats a bulk step.
         Ok(!plan.needs_recomputation())
     }
@@ -265,11 +266,36 @@ impl BuildJob {
     }
 }
 
+/// Returns whether the switch should stop waiting for a store whose last two passes took these times. Each
+/// pass covers the commits that arrived during the previous one. The wait goes on only while the passes
+/// halve, because they need not shrink at all on a disk that barely keeps up with the fleet.
+fn has_caught_up(duration: Duration, previous_duration: Duration) -> bool {
+    duration < FOLLOW_INTERVAL || duration > previous_duration / 2
+}
+
 fn require_free_space(store: &MirrorStore, required_bytes: u64) -> Result<()> {
     match store.chunks.get_file_system().get_free_bytes(store.chunks.directory()) {
         Some(free_bytes) if free_bytes < required_bytes => {
             Err(MirrorError::LowDiskSpace { free_bytes, required_bytes })
         }
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn store_delays_the_switch_only_while_its_passes_halve() {
+        // Each pass takes `ratio` times as long as the one whose commits it propagates.
+        let count_passes = |ratio: f64| {
+            let durations = (0..).map(|index| Duration::from_secs_f64(200.0 * ratio.powi(index)));
+            let mut previous = Duration::MAX;
+            1 + durations
+                .take_while(|&it| !has_caught_up(it, std::mem::replace(&mut previous, it)))
+                .count()
+        };
+        assert_eq!([0.001, 0.1, 0.6, 1.0, 3.0].map(count_passes), [2, 4, 2, 2, 2]);
     }
 }

@@ -1,7 +1,7 @@
 //! Messages between clones and nodes, and the client of a remote.
 //!
 //! [`RemoteClient`] makes each [`Request`] over the transport, on whichever node can answer it.
-//! `docs/protocol.md` describes the calls and their guarantees.
+//! `docs/internals/protocol.md` describes the calls and their guarantees.
 
 mod client;
 mod credentials;

@@ -24,6 +24,7 @@ use crate::last_seen::LastSeenTracker;
 use crate::machine::{Checkpointer, Machine, ProposalApplier};
 use crate::metrics::Metrics;
 use crate::monitoring::MonitoringServer;
+use crate::page_cache::PageCacheLoader;
 use crate::peer_service::PeerService;
 use crate::pipeline::{JobQueue, MAX_PENDING_ROUND_COUNT, Pipeline, PushMerger, RoundRunner};
 use crate::preload::CacheWarmer;
@@ -93,6 +94,7 @@ impl Components {
         let builds = Arc::new(Builds::new(
             storage.clone(),
             states.clone(),
+            metrics.clone(),
             stop_signal.clone(),
             directory.join("upgrades"),
         ));
@@ -103,6 +105,7 @@ impl Components {
             storage.clone(),
             states.clone(),
             pipeline.clone(),
+            metrics.clone(),
         );
         let reporter = StatusReporter {
             cluster: cluster.clone(),
@@ -239,6 +242,7 @@ impl Components {
                 pipeline: self.pipeline.clone(),
                 merger: self.create_merger(),
                 limits: Default::default(),
+                cold_pushes: Default::default(),
             },
             pages.pacer.clone(),
         );
@@ -247,9 +251,8 @@ impl Components {
             storage: self.storage.clone(),
             retainer: self.root_retainer.clone(),
             admission: admission.clone(),
-            traces: Arc::new(tokio::sync::Semaphore::new(
-                get_core_count().div_ceil(2).min(MAX_TRACE_COUNT),
-            )),
+            script_traces: create_trace_limit(),
+            merge_traces: create_trace_limit(),
         });
         Handlers {
             chunk_proofs: Arc::new(ChunkProofs::new(self.storage.clone(), self.states.clone())),
@@ -351,7 +354,15 @@ impl Components {
             builds: self.builds.clone(),
             max_size: (config.limits.cache_mib << 20) / 2,
         };
+        let loader = PageCacheLoader {
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+            builds: self.builds.clone(),
+            metrics: self.metrics.clone(),
+            stop_signal: self.stop_signal.clone(),
+        };
         let collector = Arc::new(self.create_collector());
+        tokio::spawn(Arc::new(loader).load_periodically());
         tokio::spawn(Arc::new(warmer).preload_periodically());
         tokio::spawn(self.backlog.clone().request_checkpoints(self.cluster.clone()));
         tokio::spawn(follow_relayed_pushes(self.cluster.clone(), self.relay_target.clone()));
@@ -366,6 +377,10 @@ impl Components {
         tokio::spawn(Arc::new(scrubber).scrub_repeatedly());
         tokio::spawn(Arc::new(recovery).recover_repeatedly());
     }
+}
+
+fn create_trace_limit() -> Arc<tokio::sync::Semaphore> {
+    tokio::sync::Semaphore::new(get_core_count().div_ceil(2).min(MAX_TRACE_COUNT)).into()
 }
 
 pub(crate) fn get_core_count() -> usize {

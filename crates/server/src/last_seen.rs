@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use crate::clock::get_wall_time;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::Result;
+use crate::metrics::Metrics;
 use crate::peer::PeerRequest;
 use crate::pipeline::{Pipeline, Round};
 use crate::state::{Command, Database, LastSeenUpdate, State};
@@ -40,6 +41,7 @@ pub(crate) struct LastSeenTracker {
     storage: Arc<Storage>,
     states: Arc<StateStore>,
     pipeline: Arc<Pipeline>,
+    metrics: Arc<Metrics>,
     /// By database name and clone ID.
     pending: Mutex<HashMap<(String, CloneId), LastSeenUpdate>>,
     /// Held from taking updates until they are applied, so that a report misses none in transit.
@@ -53,9 +55,19 @@ impl LastSeenTracker {
         storage: Arc<Storage>,
         states: Arc<StateStore>,
         pipeline: Arc<Pipeline>,
+        metrics: Arc<Metrics>,
     ) -> Self {
         let (pending, transfer_lock, replication_request) = Default::default();
-        Self { cluster, storage, states, pipeline, pending, transfer_lock, replication_request }
+        Self {
+            cluster,
+            storage,
+            states,
+            pipeline,
+            metrics,
+            pending,
+            transfer_lock,
+            replication_request,
+        }
     }
 
     /// With `has_lost_entry`, the work versions of `clone` are recorded as unknown.
@@ -163,11 +175,36 @@ impl LastSeenTracker {
         if updates.is_empty() {
             return Ok(());
         }
+        // A large fleet rewrites a thousand leaves each time, for which no push should wait.
+        let state = self.states.get_applied();
+        let prepare = move |storage: &Storage| {
+            let prepare_updates = |(name, updates): (String, Vec<_>)| {
+                let original = state.databases.get(&name).map(|database| database.clones.clone());
+                let registries = original.and_then(|original| {
+                    let mut updated = original.clone();
+                    updated.update_last_seen(storage.get_nodes(), &updates).ok()?;
+                    Some((original, updated))
+                });
+                (name, updates, registries)
+            };
+            Ok(Vec::from_iter(updates.into_iter().map(prepare_updates)))
+        };
+        let (prepared, metrics) =
+            (run_blocking(&self.storage, prepare).await?, self.metrics.clone());
         let change = move |round: &mut Round| {
-            updates.retain(|database, _| round.state.databases.contains_key(database));
-            updates.into_iter().try_for_each(|(database, updates)| {
-                round.execute_command(Command::UpdateLastSeen { database, updates })
-            })
+            for (database, updates, registries) in prepared {
+                if !round.state.databases.contains_key(&database) {
+                    continue;
+                }
+                let clones = &mut round.state.get_database_mut(&database)?.clones;
+                if registries.is_some_and(|(old, new)| clones.adopt_records(&old, new)) {
+                    round.add_applied(Command::UpdateLastSeen { database, updates });
+                } else {
+                    metrics.merge_work.add(updates.len() as u64);
+                    round.execute_command(Command::UpdateLastSeen { database, updates })?;
+                }
+            }
+            Ok(())
         };
         self.pipeline.submit_change(change).await
     }

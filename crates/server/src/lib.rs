@@ -39,6 +39,7 @@ mod metrics;
 mod monitoring;
 mod node;
 mod pacing;
+mod page_cache;
 mod peer;
 mod peer_service;
 mod pipeline;

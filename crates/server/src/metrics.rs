@@ -50,6 +50,11 @@ pub(crate) struct Metrics {
     pub version_refused_pushes: Counter,
     /// The work that the pipeline has counted in its merges, also in discarded ones.
     pub merge_work: Counter,
+    /// The reads outside the page cache that those merges have made or been refused.
+    pub merge_disk_reads: Counter,
+    pub rehearsal_disk_reads: Counter,
+    /// The rehearsals that exceeded their budget.
+    pub expensive_rehearsals: Counter,
     /// The rounds that ran on the thread of their only push.
     pub direct_rounds: Counter,
     pub deferred_pushes: Counter,
@@ -59,6 +64,8 @@ pub(crate) struct Metrics {
     pub carried_chunks: Counter,
     /// The syncs of the store that the pipeline has waited for.
     pub pipeline_syncs: Counter,
+    /// The bytes of the store that were loaded into the page cache ahead of their use.
+    pub preloaded_bytes: Counter,
     pub pulls: Counter,
     pub unauthorized_requests: Counter,
     pub unavailable_requests: Counter,
@@ -74,6 +81,10 @@ pub(crate) struct Metrics {
     pub last_scrub_size: Counter,
     pub push_duration: Histogram,
     pub merge_duration: Histogram,
+    pub round_duration: Histogram,
+    pub commit_duration: Histogram,
+    pub propagation_duration: Histogram,
+    pub rehearsal_delay: Histogram,
     pub rehearsal_duration: Histogram,
     pub preparation_duration: Histogram,
     pub apply_duration: Histogram,
@@ -123,6 +134,17 @@ impl Exposition {
         }
         for (name, help, counter) in [
             ("merge_work_total", "Work of the merge thread, in rows.", &metrics.merge_work),
+            ("merge_disk_reads_total", "Disk reads that rounds needed.", &metrics.merge_disk_reads),
+            (
+                "rehearsal_disk_reads_total",
+                "Disk reads that rehearsals waited for.",
+                &metrics.rehearsal_disk_reads,
+            ),
+            (
+                "expensive_rehearsals_total",
+                "Rehearsals that exceeded their budget.",
+                &metrics.expensive_rehearsals,
+            ),
             (
                 "deferred_pushes_total",
                 "Pushes that left the merge thread.",
@@ -141,6 +163,11 @@ impl Exposition {
             ("carried_chunks_total", "Chunks sent in Raft entries.", &metrics.carried_chunks),
             ("direct_rounds_total", "Rounds on the thread of their push.", &metrics.direct_rounds),
             ("merge_syncs_total", "Disk syncs of the merge thread.", &metrics.pipeline_syncs),
+            (
+                "preloaded_bytes_total",
+                "Bytes loaded into the page cache.",
+                &metrics.preloaded_bytes,
+            ),
             ("pulls_total", "Pulls served.", &metrics.pulls),
             ("unauthorized_total", "Refused tokens.", &metrics.unauthorized_requests),
             ("unavailable_total", "Requests to be retried.", &metrics.unavailable_requests),
@@ -157,6 +184,14 @@ impl Exposition {
         for (name, help, histogram) in [
             ("push_seconds", "Time from a push to its status.", &metrics.push_duration),
             ("merge_seconds", "Time to merge one batch.", &metrics.merge_duration),
+            ("round_seconds", "Time to run and propose a round.", &metrics.round_duration),
+            ("commit_seconds", "Time from a proposal to its commit.", &metrics.commit_duration),
+            (
+                "propagation_seconds",
+                "Time to bring a build up to the head.",
+                &metrics.propagation_duration,
+            ),
+            ("rehearsal_delay_seconds", "Time until a rehearsal starts.", &metrics.rehearsal_delay),
             ("rehearsal_seconds", "Time to rehearse a push.", &metrics.rehearsal_duration),
             (
                 "preparation_seconds",

@@ -39,6 +39,7 @@ impl RunningNode {
             .worker_threads(get_core_count().clamp(2, MAX_WORKER_COUNT))
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
             .thread_name("service")
+            .thread_stack_size(crate::task::SQL_STACK_BYTES)
             .enable_all()
             .build()
             .with_path("start a runtime for", &config.data_directory)?;

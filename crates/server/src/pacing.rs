@@ -3,7 +3,7 @@
 //! A waiting push is not free: it needs keepalives, and its reply grows with every commit that passes it.
 //! A long queue would therefore lower the throughput, and grow further. A refused push instead waits in
 //! its client, for a time that spreads all refused pushes over the leader's rate.
-//! See `journal/overload.md`.
+//! See `journal/decisions/overload.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

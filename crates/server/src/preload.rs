@@ -1,7 +1,7 @@
 //! Keeps the internal nodes of the trees that pushes edit in the cache.
 //!
 //! They are about a fiftieth of the data, but half of the reads of a push whose rows are not in the page
-//! cache. Those reads follow each other. See `journal/cold-pushes.md`.
+//! cache. Those reads follow each other. See `journal/decisions/cold-pushes.md`.
 
 use std::sync::Arc;
 use std::time::Duration;

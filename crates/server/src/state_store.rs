@@ -6,7 +6,7 @@
 //! - The applied state holds only committed commands.
 //! - The head is the applied state at the start of a leadership plus that leadership's proposals,
 //!   of which the consensus module applies a gapless prefix.
-//! - The lock order is `head`, then `proposed`. `applied` is replaced only under the latter.
+//! - The lock order is `head`, then `proposed`, then `head_copy`. `applied` is replaced only under the latter.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -35,6 +35,8 @@ pub(crate) struct ProposedState {
 pub(crate) struct StateStore {
     cluster: Arc<ClusterHandle>,
     head: Mutex<Option<Head>>,
+    /// The value of `head`, for readers that must not wait for a round.
+    head_copy: Mutex<Option<Head>>,
     /// Oldest first.
     proposed: Mutex<VecDeque<ProposedState>>,
     applied: watch::Sender<Arc<State>>,
@@ -43,6 +45,7 @@ pub(crate) struct StateStore {
     upgrades: watch::Sender<Arc<Upgrades>>,
 }
 
+#[derive(Clone)]
 struct Head {
     leadership: Leadership,
     state: Arc<State>,
@@ -69,6 +72,7 @@ impl StateStore {
         Self {
             cluster,
             head: Mutex::default(),
+            head_copy: Mutex::default(),
             proposed: Mutex::default(),
             tokens: watch::Sender::new(Arc::clone(&state.tokens)),
             upgrades: watch::Sender::new(Arc::clone(&state.upgrades)),
@@ -173,13 +177,29 @@ impl StateStore {
 
     /// Returns the run that pushes are checked against for the upgrade with `id`.
     pub fn find_staged(&self, id: UpgradeId) -> Option<Upgrade> {
-        self.head.lock().as_ref()?.staged.get(&id).cloned()
+        self.find_head()?.1.remove(&id)
+    }
+
+    /// Returns the head of the current leadership, if that has made a proposal. This never waits for a round.
+    pub fn find_head(&self) -> Option<(Arc<State>, StagedUpgrades)> {
+        let leadership = self.cluster.get_leadership().ok()?;
+        let head = self.head_copy.lock().clone().filter(|head| head.leadership == leadership)?;
+        Some((head.state, head.staged))
+    }
+
+    fn publish_head(&self, head: Option<&Head>) {
+        // The previous nodes are freed after the lock is released.
+        let _previous = std::mem::replace(
+            &mut *self.head_copy.lock(),
+            head.filter(|it| it.has_proposed).cloned(),
+        );
     }
 
     /// Frees the head of a leadership that has ended, unless it is locked.
     pub fn release_stale_head(&self) {
         if let Some(mut head) = self.head.try_lock() {
             head.take_if(|head| self.cluster.get_leadership().ok() != Some(head.leadership));
+            self.publish_head(head.as_ref());
         }
     }
 
@@ -203,6 +223,7 @@ impl StateStore {
     pub fn amend_states(&self, amend: &dyn Fn(&mut State)) {
         if let Some(head) = &mut *self.head.lock() {
             amend(Arc::make_mut(&mut head.state));
+            self.publish_head(Some(&*head));
         }
         let mut guard = self.lock_applied();
         let mut state = self.get_applied();
@@ -226,6 +247,7 @@ impl HeadGuard<'_> {
     pub fn add_proposal(&mut self, proposed: ProposedState, staged: StagedUpgrades) {
         (self.head.state, self.head.staged) = (Arc::clone(&proposed.state), staged);
         self.head.has_proposed = true;
+        self.store.publish_head(Some(&self.head));
         self.store.proposed.lock().push_back(proposed);
     }
 }

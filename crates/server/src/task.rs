@@ -8,6 +8,9 @@ use anabranch_base::ErrorCode;
 
 use crate::error::{Result, ServerError};
 
+/// The stack that the SQL front end assumes. Scripts and traces run statements.
+pub(crate) const SQL_STACK_BYTES: usize = 8 << 20;
+
 /// Turns a panic into an error, so that one database cannot stop a thread that others depend on.
 pub(crate) fn catch_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| {

@@ -14,6 +14,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard, OwnedRwLockReadGuard};
 
 use crate::cluster::ports::Reservation;
 use crate::cluster::{ClusterReport, InitOptions, initialize_cluster};
+pub use crate::storage::cold_disk::ColdDisk;
 use crate::{Config, Limits, RunningNode, ServerError, Timeouts};
 
 /// The silence timeout of clients in tests that are not about failover. It suits a loaded machine.
@@ -148,6 +149,23 @@ impl TestCluster {
             .lock_tables(&tables)
             .now_or_never()
             .expect("a preparation holds the lock")
+    }
+
+    /// Gives the node with `index` an empty page cache, until the node stops.
+    pub fn simulate_cold_disk(&self, index: usize) -> Arc<ColdDisk> {
+        Arc::clone(self.get_node(index).components.storage.view.cold_disk.get_or_init(Arc::default))
+    }
+
+    /// Returns whether the node with `index` has a run of each pending upgrade on the applied head.
+    pub fn are_builds_current(&self, index: usize) -> bool {
+        let components = &self.get_node(index).components;
+        let state = components.states.get_applied();
+        state.list_active_upgrades().all(|(path, upgrade)| {
+            let branch = &state.get_log(path).expect("no such branch").branch;
+            let root = components.storage.history.compute_root_hash(branch).expect("no root");
+            let run = components.builds.find_build(upgrade.id).and_then(|it| it.get_status().run);
+            run.is_some_and(|run| run.get_input_root() == root)
+        })
     }
 
     /// Returns a number whose changes make the node with `index` write a checkpoint soon.

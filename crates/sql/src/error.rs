@@ -27,7 +27,7 @@ pub enum SqlError {
     #[error("{0}")]
     Invalid(String),
     /// Fewer values were supplied than the statement has parameters.
-    #[error("the statement has {expected} parameters, but {actual} values were given")]
+    #[error("the statement has {expected} parameter(s), but {actual} value(s) were given")]
     ParameterCount {
         /// The largest parameter number in the statement.
         expected: usize,

@@ -10,7 +10,7 @@ use crate::sqlite::ROW_COUNT_FUNCTION;
 ///
 /// SQLite assumes that each join with a subquery yields 20 rows for one. After three, it prefers
 /// a scan of a whole table in the requested order to sorting what may be 50 rows. Under `LIMIT`
-/// such a scan can stop early, so it stays possible. See `journal/join-order-estimate.md`.
+/// such a scan can stop early, so it stays possible. See `journal/decisions/join-order-estimate.md`.
 pub(crate) fn force_sort(query: &mut Query) {
     const MIN_SUBQUERY_COUNT: usize = 3;
     let joins = query.get_select().into_iter().flat_map(|select| select.from.iter().skip(1));

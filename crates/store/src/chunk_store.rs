@@ -19,6 +19,9 @@ pub trait ChunkStore: Send + Sync {
         self.get_chunk(hash).ok()
     }
 
+    /// Starts to load the chunk from the disk, so that a later read waits less. It is only a hint.
+    fn start_read(&self, _hash: &ChunkHash) {}
+
     /// Returns whether a writer may refer to the chunk as if it had just put it.
     fn contains_chunk(&self, hash: &ChunkHash) -> Result<bool>;
 

@@ -182,6 +182,10 @@ impl ChunkStore for InlineStore {
             .or_else(|| self.siblings.retain_buffers().0.iter().find_map(find_buffered))
     }
 
+    fn start_read(&self, hash: &ChunkHash) {
+        self.backing.start_read(hash);
+    }
+
     fn contains_chunk(&self, hash: &ChunkHash) -> Result<bool> {
         let is_buffered = self.buffer.read().find_unspilled_chunk(hash).is_some();
         Ok(is_buffered || self.backing.contains_chunk(hash)?)

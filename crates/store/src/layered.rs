@@ -38,6 +38,11 @@ impl ChunkStore for LayeredStore {
         self.upper.find_chunk(hash).or_else(|| self.lower.find_chunk(hash))
     }
 
+    fn start_read(&self, hash: &ChunkHash) {
+        self.upper.start_read(hash);
+        self.lower.start_read(hash);
+    }
+
     /// Consults only the upper store: a chunk in the lower one may be unpinned garbage.
     fn contains_chunk(&self, hash: &ChunkHash) -> Result<bool> {
         self.upper.contains_chunk(hash)

@@ -3,7 +3,7 @@
 //! A [`Chunk`] is an immutable byte string that lists the chunks it refers to. A [`ChunkStore`]
 //! maps hashes to chunks. [`DiskStore`] is the durable implementation, and a [`StateFile`] is the
 //! mutable record that names a client's root chunks. All file access goes through [`FileSystem`],
-//! so that tests can inject crashes. `docs/storage-format.md` specifies the bytes.
+//! so that tests can inject crashes. `docs/internals/storage-format.md` specifies the bytes.
 
 mod cache;
 mod chunk;

@@ -43,7 +43,7 @@ pub enum TableError {
         column: String,
     },
     /// A row or a key has the wrong number of values.
-    #[error("{subject} has {expected} columns, but {actual} values were given")]
+    #[error("{subject} has {expected} column(s), but {actual} value(s) were given")]
     ValueCount {
         /// The table or key.
         subject: String,

@@ -3,7 +3,7 @@
 //! A key is the concatenation of its cells. Each cell starts with a type tag and is prefix-free, so
 //! byte order is the order of the values, column by column, and a key can be decoded without its
 //! schema. No tag is `0xff`, so appending that byte to whole cells bounds all their extensions.
-//! `docs/storage-format.md` specifies the bytes.
+//! `docs/internals/storage-format.md` specifies the bytes.
 
 use std::fmt;
 use std::ops::Bound;

@@ -21,6 +21,8 @@ use crate::{
 /// The number of row changes from which trees are edited in parallel. Below it, starting the
 /// thread pool costs a one-shot process more than it saves.
 const PARALLEL_CHANGE_COUNT: usize = 64;
+/// The disk reads of this many changes are started for all trees at once.
+const FEW_CHANGE_COUNT: usize = 32;
 
 /// A schema and the trees of its tables. A table without an entry in `tables` is empty.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -165,16 +167,24 @@ impl Snapshot {
             let indexes = std::iter::once(None).chain(table.indexes.iter().map(Some));
             jobs.extend(indexes.map(|index| (&**table, index, changes.as_ref())));
         }
-        let run_job = |&(table, index, changes): &(&TableSchema, Option<&Index>, _)| {
-            let (path, edits) = match index {
-                None => (AccessPath::PrimaryKey, list_row_edits(table, changes)),
-                Some(index) => {
-                    (AccessPath::Index(index.id), list_index_edits(table, index, changes))
-                }
-            };
-            Ok((table.id, path, self.get_tree(table.id, path).apply_changes(nodes, &edits)?))
+        let list_edits = |&(table, index, changes): &(&TableSchema, Option<&Index>, _)| match index
+        {
+            None => (AccessPath::PrimaryKey, list_row_edits(table, changes)),
+            Some(index) => (AccessPath::Index(index.id), list_index_edits(table, index, changes)),
+        };
+        let run_job = |job: &(&TableSchema, _, _)| {
+            let (id, (path, edits)) = (job.0.id, list_edits(job));
+            Ok((id, path, self.get_tree(id, path).apply_changes(nodes, &edits)?))
         };
         let change_count: usize = changes.iter().map(|(_, changes)| changes.as_ref().len()).sum();
+        // The trees of a larger batch each have enough reads of their own to overlap.
+        for job in
+            jobs.iter().filter(|_| nodes.has_read_ahead() && change_count <= FEW_CHANGE_COUNT)
+        {
+            let (path, edits) = list_edits(job);
+            let keys = edits.iter().map(|change| &change.edit.key);
+            self.get_tree(job.0.id, path).get_canonical_layer().start_key_reads(nodes, keys)?;
+        }
         let edited_trees: Result<Vec<_>> = anabranch_tree::map_batch(
             &jobs,
             change_count,

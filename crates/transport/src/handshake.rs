@@ -3,7 +3,7 @@
 //! After an outage or under overload, more clients connect than a server can greet. If their handshakes
 //! delayed the established connections, those would time out and connect again too. So the threads that
 //! serve connections compute handshakes only within a budget. The others wait for separate threads, and
-//! their clients are told to wait instead of connecting again. See `journal/overload.md`.
+//! their clients are told to wait instead of connecting again. See `journal/decisions/overload.md`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -3,7 +3,7 @@
 //! The decision depends only on the level, the entry's key and the node's size before and after
 //! the entry, so equal entries give equal nodes. The probability of a boundary grows with the
 //! size, which makes sizes follow a Weibull distribution instead of a geometric one. The
-//! alternatives are measured in `journal/tree-boundary-rule.md`.
+//! alternatives are measured in `journal/decisions/tree-boundary-rule.md`.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

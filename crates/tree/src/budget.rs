@@ -22,7 +22,8 @@ pub(crate) const WRITE_WORK: u64 = 32;
 pub struct WorkBudget {
     max_work: u64,
     work: AtomicU64,
-    allows_disk_reads: bool,
+    max_disk_read_count: u64,
+    disk_read_count: AtomicU64,
     /// Set when work was refused before it began.
     is_stopped: AtomicBool,
 }
@@ -30,12 +31,29 @@ pub struct WorkBudget {
 impl WorkBudget {
     /// Returns a budget of `max_work` units.
     pub fn new(max_work: u64) -> Self {
-        Self { max_work, work: 0.into(), allows_disk_reads: true, is_stopped: false.into() }
+        let (work, disk_read_count, is_stopped) = Default::default();
+        Self { max_work, work, max_disk_read_count: u64::MAX, disk_read_count, is_stopped }
     }
 
     /// Returns a budget that the first read of a chunk outside the page cache exceeds too.
     pub fn without_disk_reads(self) -> Self {
-        Self { allows_disk_reads: false, ..self }
+        self.with_disk_reads(0)
+    }
+
+    /// Returns a budget that allows only `max_disk_read_count` reads of chunks outside the page cache.
+    pub fn with_disk_reads(self, max_disk_read_count: u64) -> Self {
+        Self { max_disk_read_count, ..self }
+    }
+
+    /// Returns the number of reads that needed the disk, including a refused one.
+    pub fn get_disk_read_count(&self) -> u64 {
+        self.disk_read_count.load(Ordering::Relaxed)
+    }
+
+    /// Counts a read that needs the disk. Fails, and exceeds the budget, if it is not allowed.
+    pub(crate) fn add_disk_read(&self) -> Result<()> {
+        let count = self.disk_read_count.fetch_add(1, Ordering::Relaxed);
+        if count < self.max_disk_read_count { Ok(()) } else { Err(self.stop()) }
     }
 
     /// Counts `work`, and fails with [`TreeError::Cancelled`] if the budget is then exceeded.
@@ -63,10 +81,10 @@ impl WorkBudget {
     }
 
     pub(crate) fn allows_disk_reads(&self) -> bool {
-        self.allows_disk_reads
+        self.get_disk_read_count() < self.max_disk_read_count
     }
 
-    pub(crate) fn stop(&self) -> TreeError {
+    fn stop(&self) -> TreeError {
         self.is_stopped.store(true, Ordering::Relaxed);
         TreeError::Cancelled
     }

@@ -10,6 +10,7 @@ mod fetch;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use anabranch_store::ChunkHash;
 use bytes::Bytes;
 
 use crate::error::Result;
@@ -40,6 +41,8 @@ pub struct Diff {
     start: Option<Bytes>,
     before: Side,
     after: Side,
+    /// The nodes whose reads were started last.
+    started_reads: Vec<ChunkHash>,
 }
 
 /// The unvisited part of a tree: a stack of nodes, each with the index of its next entry.
@@ -112,8 +115,8 @@ impl Tree {
     /// Returns the changes that turn this tree into `other`. Shared subtrees are not read.
     pub fn diff(&self, nodes: &NodeStore, other: &Tree) -> Diff {
         let trees = (self != other).then(|| [self.clone(), other.clone()]);
-        let (before, after) = Default::default();
-        Diff { nodes: nodes.clone(), trees, start: None, before, after }
+        let (before, after, started_reads) = Default::default();
+        Diff { nodes: nodes.clone(), trees, start: None, before, after, started_reads }
     }
 }
 
@@ -128,7 +131,7 @@ impl Diff {
     }
 
     fn find_next(&mut self) -> Result<Option<Difference>> {
-        let Self { nodes, trees, start, before, after } = self;
+        let Self { nodes, trees, start, before, after, started_reads } = self;
         if let Some([before_tree, after_tree]) = trees.take() {
             before.path.extend(before_tree.load_root(nodes)?.map(|root| (root, 0)));
             after.path.extend(after_tree.load_root(nodes)?.map(|root| (root, 0)));
@@ -156,7 +159,9 @@ impl Diff {
                 }
             };
             if level > 0 {
-                fetch::fetch_differences(nodes, [before, after], [order.is_le(), order.is_ge()])?;
+                let (sides, expanded) = ([&*before, &*after], [order.is_le(), order.is_ge()]);
+                fetch::fetch_differences(nodes, sides, expanded)?;
+                fetch::start_difference_reads(nodes, sides, expanded, started_reads)?;
                 if order.is_le() {
                     before.expand_item(nodes)?;
                 }

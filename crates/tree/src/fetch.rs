@@ -195,13 +195,14 @@ impl Tree {
         Ok(fetcher.fetch_paths(&absent.take(MAX_PATH_COUNT).collect::<Result<Vec<_>>>()?)?)
     }
 
-    /// Fetches the absent nodes of the paths to `keys`, in one request for up to 1,024 paths.
+    /// Fetches the absent nodes of the paths to `keys`, in one request for up to 1,024 paths. Without a
+    /// fetcher, this is [`Self::start_key_reads`].
     pub fn fetch_keys<K: AsRef<[u8]>>(
         &self,
         nodes: &NodeStore,
         keys: impl IntoIterator<Item = K>,
     ) -> Result<()> {
-        let Some(fetcher) = nodes.get_fetcher() else { return Ok(()) };
+        let Some(fetcher) = nodes.get_fetcher() else { return self.start_key_reads(nodes, keys) };
         // A reply can end early, so the paths that are still absent are requested again.
         let fetch_paths = |mut queries: Vec<PathQuery>| -> Result<()> {
             let mut previous_count = usize::MAX;
@@ -239,14 +240,13 @@ impl LayeredTree {
 
 impl NodeStore {
     pub(crate) fn has_node(&self, link: &Link) -> bool {
-        link.node.is_some()
-            || self.find_cached_node(&link.hash).is_some()
+        self.find_loaded_node(link).is_some()
             || self.get_chunk_store().find_chunk(&link.hash).is_some()
     }
 
     /// Returns the target of `link` unless it has to be fetched.
     fn find_node(&self, link: &Link) -> Result<Option<Arc<Node>>> {
-        if let Some(node) = link.node.clone().or_else(|| self.find_cached_node(&link.hash)) {
+        if let Some(node) = self.find_loaded_node(link) {
             return Ok(Some(node));
         }
         let Some(chunk) = self.get_chunk_store().find_chunk(&link.hash) else { return Ok(None) };

@@ -25,6 +25,7 @@ mod node_store;
 mod parallel;
 mod paths;
 mod preload;
+mod read_ahead;
 mod traversal_store;
 mod tree;
 mod validate;

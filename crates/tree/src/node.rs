@@ -222,7 +222,7 @@ impl Node {
     }
 
     /// Loads the node into the processor's cache. These loads are independent and overlap, whereas
-    /// each miss of a binary search waits for the previous one. See `journal/tree-node-format.md`.
+    /// each miss of a binary search waits for the previous one. See `journal/decisions/tree-node-format.md`.
     #[inline]
     pub fn prefetch(&self) {
         const CACHE_LINE_SIZE: usize = 64;

@@ -73,6 +73,7 @@ pub struct NodeStore {
     id: u64,
     is_write_through: bool,
     has_short_merges: bool,
+    has_read_ahead: bool,
     delta_scope: Option<DeltaScope>,
     fetcher: Option<Arc<dyn PathFetcher>>,
     budget: Option<Arc<WorkBudget>>,
@@ -100,6 +101,20 @@ impl NodeStore {
     /// Returns a handle whose operations fail with [`TreeError::Cancelled`] once they exceed `budget`.
     pub fn with_budget(&self, budget: &Arc<WorkBudget>) -> Self {
         Self { budget: Some(Arc::clone(budget)), ..self.clone() }
+    }
+
+    /// Returns a handle whose edits and diffs read several nodes from the disk at once.
+    ///
+    /// It is off by default, because it costs a system call for each node that is only in the page cache.
+    /// Turn it on where batches meet a cold disk. See `journal/decisions/cold-pushes.md`.
+    pub fn with_read_ahead(&self) -> Self {
+        Self { has_read_ahead: true, ..self.clone() }
+    }
+
+    /// Returns whether [`Tree::start_key_reads`] has an effect.
+    #[inline]
+    pub fn has_read_ahead(&self) -> bool {
+        self.has_read_ahead && self.budget.as_ref().is_none_or(|it| it.allows_disk_reads())
     }
 
     /// Counts `work` against the budget, if there is one.
@@ -134,6 +149,7 @@ impl NodeStore {
             id,
             is_write_through: false,
             has_short_merges: false,
+            has_read_ahead: false,
             delta_scope,
             fetcher,
             budget,
@@ -152,7 +168,7 @@ impl NodeStore {
     /// Returns a handle with which [`LayeredTree::apply`] records small batches as deltas of `scope`.
     ///
     /// That writes a few chunks instead of several for each edit. It is off by default because a
-    /// root hash then needs a compaction: use it where few states are hashed. See `journal/deltas.md`.
+    /// root hash then needs a compaction: use it where few states are hashed. See `journal/decisions/deltas.md`.
     pub fn with_deferred_edits(&self, scope: DeltaScope) -> Self {
         Self { delta_scope: Some(scope), ..self.clone() }
     }
@@ -328,12 +344,13 @@ impl NodeStore {
 
     fn read_chunk(&self, hash: &ChunkHash) -> Result<Chunk> {
         self.add_work(READ_WORK)?;
-        match self.budget.as_ref().filter(|budget| !budget.allows_disk_reads()) {
-            Some(budget) => {
-                read_without_blocking(|| self.chunks.find_chunk(hash)).ok_or_else(|| budget.stop())
+        if let Some(budget) = &self.budget {
+            match read_without_blocking(|| self.chunks.find_chunk(hash)) {
+                Some(chunk) => return Ok(chunk),
+                None => budget.add_disk_read()?,
             }
-            None => Ok(self.chunks.get_chunk(hash)?),
         }
+        Ok(self.chunks.get_chunk(hash)?)
     }
 
     /// Returns the root of the subtree at `link`.

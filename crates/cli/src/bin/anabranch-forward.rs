@@ -1,7 +1,7 @@
 //! A small replacement for `anabranch`, whose loading costs more than a short command's work.
 //!
 //! It forwards the command to a worker of the fetch daemon, or else executes the `anabranch` in its
-//! own directory. See `journal/command-forwarding.md`.
+//! own directory. See `journal/decisions/command-forwarding.md`.
 
 use std::io;
 use std::os::unix::process::CommandExt;

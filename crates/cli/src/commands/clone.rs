@@ -14,6 +14,7 @@ const EXAMPLES: &str = "\
 Examples:
   anabranch clone anabranch://db1:7400,db2:7400,db3:7400/tracker
   anabranch clone anabranch://db1:7400/tracker agent-7 --store /var/lib/anabranch/store
+  anabranch clone anabranch://db1:7400/tracker sandbox --lazy --ephemeral
 
 The token comes from ANABRANCH_TOKEN or the credentials file. To resume an interrupted clone,
 repeat the command. To remove a clone, delete its directory.";
@@ -39,7 +40,7 @@ pub struct Arguments {
     #[arg(short, long)]
     branch: Option<String>,
     /// Fetch rows when they are read, instead of downloading all of them
-    #[arg(long, hide = true)]
+    #[arg(long)]
     lazy: bool,
     /// Leave no record on the remote, so that undelivered work does not block `retire-version`
     #[arg(long)]

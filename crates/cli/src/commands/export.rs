@@ -117,6 +117,7 @@ fn write_file(path: &Path, write: impl FnOnce(&mut dyn Write) -> Result<u64>) ->
     let target =
         path.canonicalize().or_else(|_| std::path::absolute(path)).map_err(convert_error)?;
     let directory = target.parent().unwrap_or(&target);
+    let directory_file = File::open(directory).map_err(convert_error)?;
     let permissions =
         existing.map_or(Permissions::from_mode(0o600), |metadata| metadata.permissions());
     let mut builder = tempfile::Builder::new();
@@ -126,6 +127,6 @@ fn write_file(path: &Path, write: impl FnOnce(&mut dyn Write) -> Result<u64>) ->
     let row_count = write(&mut file)?;
     file.as_file().sync_all().map_err(convert_error)?;
     file.persist(&target).map_err(|error| convert_error(error.error))?;
-    File::open(directory).and_then(|directory| directory.sync_all()).map_err(convert_error)?;
+    directory_file.sync_all().map_err(convert_error)?;
     Ok(row_count)
 }

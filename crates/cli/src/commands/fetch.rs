@@ -23,7 +23,7 @@ pub struct Arguments {
     #[arg(long)]
     follow: bool,
     /// Download all data of a lazy clone, which makes it a full one
-    #[arg(long, hide = true, conflicts_with_all = ["follow", "remote"])]
+    #[arg(long, conflicts_with_all = ["follow", "remote"])]
     complete: bool,
 }
 

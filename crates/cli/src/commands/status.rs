@@ -104,6 +104,8 @@ fn convert_fields<H>(
         "name": status.name,
         "directory": repository.get_directory().to_string_lossy(),
         "store_directory": status.store_directory.as_ref().map(|path| path.to_string_lossy()),
+        "lazy": status.is_lazy,
+        "ephemeral": status.is_ephemeral,
         "branch": status.branch,
         "schema_version": status.schema_version,
         "schema_hash": status.schema_hash.to_string(),

@@ -1,7 +1,7 @@
 //! Starts a store's fetch daemon, and tells it which remotes the store's clones use.
 //!
 //! No command needs the daemon or waits for it, so failures here are not reported. See
-//! `journal/automatic-daemon.md`.
+//! `journal/decisions/automatic-daemon.md`.
 
 mod followers;
 mod service;

@@ -1,5 +1,5 @@
 //! Runs short commands in the fetch daemon's worker processes, which keep their connections but
-//! nothing of a clone between commands. See `journal/command-forwarding.md`.
+//! nothing of a clone between commands. See `journal/decisions/command-forwarding.md`.
 
 mod client_cache;
 mod worker;

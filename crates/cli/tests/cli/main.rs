@@ -13,6 +13,7 @@ mod output;
 mod permissions;
 mod pin_conversion;
 mod regression_runner;
+mod released_delivery;
 mod released_history;
 mod released_resolutions;
 mod remote_failures;

@@ -59,6 +59,38 @@ fn copy_that_starts_when_a_write_exits_is_whole_although_the_write_started_a_col
 }
 
 #[test]
+fn copy_that_outlasts_the_automatic_collection_is_whole() {
+    let sandbox = Sandbox::new();
+    let clone = sandbox.init_clone("db", "CREATE TABLE t (id INTEGER PRIMARY KEY, data BLOB)");
+    let directory = sandbox.get_directory().join("db/.anabranch/store");
+    let open_store = || DiskStore::open(Arc::new(OsFileSystem), &directory).unwrap();
+    let get_size = || open_store().get_usage().unwrap().total_bytes;
+    clone.run_json(&["sql", "INSERT INTO t VALUES (2, randomblob(100000))"]);
+    let has_deferred = (0..40).any(|_| {
+        clone.run_json(&["sql", "REPLACE INTO t VALUES (1, randomblob(1000000))"]);
+        // The copy lists the files at once, and reads them after the collector has exited.
+        sandbox.run_shell("cd db && find . > ../files");
+        let store = open_store();
+        wait_until("any collector has exited", || {
+            (store.find_deferral_tag().is_some() || !store.should_collect_garbage().unwrap())
+                && !store.is_collecting_garbage().unwrap()
+        });
+        store.find_deferral_tag().is_some()
+    });
+    assert!(has_deferred, "no collection has copied a segment");
+    let size = get_size();
+    // This is the collector that a fetch daemon starts.
+    clone.run_json(&["gc", "--auto", "--detached"]);
+    sandbox.run_shell(
+        "mkdir copy && tar -C db -cf - --no-recursion --ignore-failed-read -T files | tar -C copy -xf -",
+    );
+    assert_eq!(sandbox.get_clone("copy").run_json(&["verify"])["row_count"], 2);
+    assert_eq!(get_size(), size);
+    clone.run_json(&["sql", "REPLACE INTO t VALUES (1, randomblob(100000))"]);
+    wait_until("the next write has freed the space", || get_size() < size);
+}
+
+#[test]
 fn a_deleted_shared_store_is_an_error_until_it_is_repaired() {
     let sandbox = Sandbox::with_cluster(1);
     sandbox.publish_clone("a", "CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)");

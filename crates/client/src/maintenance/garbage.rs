@@ -16,11 +16,12 @@ use crate::{Error, Result};
 const AUTOMATIC_BYTES_PER_SECOND: u64 = 90 << 20;
 /// How long an automatic collection waits for commands and fetch daemons to close removed segments.
 const AUTOMATIC_READER_TIMEOUT: Duration = Duration::from_secs(3);
-/// A copy of a clone is whole if it reads at least this many bytes a second, after a start of this length.
-const COPY_BYTES_PER_SECOND: u64 = 20 << 20;
-const COPY_START_TIME: Duration = Duration::from_secs(3);
-const MAX_COPY_TIME: Duration = Duration::from_secs(60);
-const COPY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a collection waits for the write that lets it remove segments. The next collection has to
+/// mark the store again, so the wait grows with the store: by a second for each of this many bytes.
+const BYTES_PER_WAIT_SECOND: u64 = 20 << 20;
+const MIN_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a garbage collection did, or would do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,32 +49,38 @@ pub(crate) fn collect_due_garbage(
     storage: &CloneStorage,
     waits_for_copies: bool,
 ) -> Result<GarbageReport> {
-    let wait = |live_bytes| wait_for_copies(storage, live_bytes);
+    let wait = |live_bytes| wait_for_write(storage, live_bytes);
     let max_bytes_per_second = Some(AUTOMATIC_BYTES_PER_SECOND);
     let options = GcOptions {
         max_bytes_per_second,
         reader_timeout: AUTOMATIC_READER_TIMEOUT,
-        delay_removal: waits_for_copies.then_some(&wait),
+        defer_removal: waits_for_copies.then_some(&wait),
         ..GcOptions::default()
     };
     collect_stores(storage, options, true)
 }
 
-/// Waits until no copy of the clone that has missed the collector's new segments can still be running.
-/// Such a copy needs the old ones. A copy is valid only while no command writes, so a write ends the wait.
-fn wait_for_copies(storage: &CloneStorage, live_bytes: u64) {
-    let timeout = COPY_START_TIME + Duration::from_secs(live_bytes / COPY_BYTES_PER_SECOND);
+/// Waits for a write to the clone, and returns its generation if there is none. A copy of the clone that has
+/// missed the collector's new segments needs the old ones, however slow it is, but is valid only while no
+/// command writes.
+fn wait_for_write(storage: &CloneStorage, live_bytes: u64) -> Option<u64> {
+    let timeout = MIN_WRITE_TIMEOUT + Duration::from_secs(live_bytes / BYTES_PER_WAIT_SECOND);
     let (start_time, stores) = (Instant::now(), storage.get_stores());
-    let read_generation = || storage.read_state().ok().map(|state| state.ancestry.generation);
-    let (store, generation) = (stores.get_own_store(), read_generation());
-    while start_time.elapsed() < timeout.min(MAX_COPY_TIME)
-        && generation.is_some()
-        && read_generation() == generation
+    let (store, generation) = (stores.get_own_store(), read_generation(storage)?);
+    while read_generation(storage) == Some(generation)
         && !store.is_stale().unwrap_or(true)
         && !store.is_collection_awaited().unwrap_or(true)
     {
-        std::thread::sleep(COPY_POLL_INTERVAL);
+        if start_time.elapsed() >= timeout.min(MAX_WRITE_TIMEOUT) {
+            return Some(generation);
+        }
+        std::thread::sleep(WRITE_POLL_INTERVAL);
     }
+    None
+}
+
+fn read_generation(storage: &CloneStorage) -> Option<u64> {
+    storage.read_state().ok().map(|state| state.ancestry.generation)
 }
 
 fn collect_stores(
@@ -103,7 +110,13 @@ fn collect_stores(
     let mut report = GarbageReport::default();
     // The store inside the clone is the first.
     for (index, store) in stores.list_stores().enumerate() {
-        if is_automatic && !store.reopen()?.should_collect_garbage()? {
+        // A fetch daemon can start a collection without any write to this clone.
+        let awaits_write = || {
+            options.defer_removal.is_some()
+                && index == 0
+                && store.find_deferral_tag().is_some_and(|it| Some(it) == read_generation(storage))
+        };
+        if is_automatic && (!store.reopen()?.should_collect_garbage()? || awaits_write()) {
             continue;
         }
         let is_private = !std::ptr::eq(store, &*stores.shared);
@@ -112,7 +125,7 @@ fn collect_stores(
             extra_roots: Some(&read_roots),
             lower_layer,
             lease_timeout,
-            delay_removal: options.delay_removal.filter(|_| index == 0),
+            defer_removal: options.defer_removal.filter(|_| index == 0),
             ..options
         };
         let collected = store.collect_garbage(&options)?;

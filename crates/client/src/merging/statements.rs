@@ -68,7 +68,9 @@ impl Merging<'_> {
         let changes = runs.list_changes()?;
         if decided.is_empty() && assigned_cells.is_empty() && changes.is_empty() {
             let message = "the statements write none of the conflicting rows";
-            return Err(Error::refuse(ErrorCode::Usage, message));
+            let hint = "run `anabranch conflicts`; a deleted row needs an INSERT, or \
+                `anabranch resolve` with --ours or --theirs";
+            return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
         }
         let (mut draft, draft_merge) =
             (self.drafts[stop.stage].clone(), stop.to_draft_merge(self.update));

@@ -6,7 +6,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use anabranch_history::{Branch, Commit, CommitId, CommitKind, HistoryError, LogTimeline};
+use anabranch_history::{Branch, Commit, CommitId, CommitKind, HistoryError, LogTimeline, Parent};
 
 use super::repeated::list_unrepeated_commits;
 use crate::commit_factory::CommitFactory;
@@ -74,8 +74,12 @@ pub(crate) fn keep_undeliverable_commits(
     let kept = read_keeping_branches(update)?;
     let mut undeliverable = list_undeliverable_commits(update, mirror, &commits)?;
     undeliverable.retain(|(commit, cause)| !is_reported(&kept, commit, cause));
+    let stashed = update.get_working_set().get_stashed_commits();
+    let has_stashed_loss = undeliverable.iter().any(|(commit, _)| stashed.contains(commit));
     let mut result = require_none_undeliverable(undeliverable, &commits);
-    if let Err(Error::SchemaVersion(VersionError::Undeliverable { branch, .. })) = &mut result {
+    if let Err(Error::SchemaVersion(VersionError::Undeliverable { branch, commits, .. })) =
+        &mut result
+    {
         // The edited rows stay uncommitted, so a commit of them would apply twice. Stashed commits
         // have the same IDs on both branches.
         let mut kept = Workspace::clone(update);
@@ -86,6 +90,10 @@ pub(crate) fn keep_undeliverable_commits(
             kept,
             branch,
         )?;
+        // The copy's last commit has the changes that were uncommitted.
+        if has_stashed_loss && let Some(copy) = update.read_saved_branches()?.0.get(branch) {
+            commits.extend(copy.tips.iter().map(Parent::get_id));
+        }
     }
     result
 }

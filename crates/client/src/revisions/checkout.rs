@@ -316,21 +316,9 @@ impl<'a> RevisionReader<'a> {
             Err(error)
                 if error.get_code() == ErrorCode::Unavailable && remote.database_id.is_some() =>
             {
-                let mirrors = remote.open_mirrors(stores)?;
-                let range =
-                    mirrors.get_catalog().find_newest_version()?.map(VersionRange::from_version);
-                let (state, saved) =
-                    (&self.workspace.state, self.workspace.read_saved_branches()?.0);
-                let current = Some(&state.branch).filter(|_| state.branch_name == upstream.branch);
-                let last_index = (current.or(saved.get(&upstream.branch)))
-                    .filter(|branch| branch.upstream.as_ref() == Some(&upstream))
-                    .and_then(|branch| Some(branch.get_last_upstream_entry()?.index));
-                range
-                    .map(|range| mirrors.get_catalog().read_mirror(range))
-                    .transpose()?
-                    .flatten()
-                    .filter(|mirror| Some(mirror.branch.get_tip().index) >= last_index)
-                    .ok_or(error)?
+                return self
+                    .check_out_last_fetch(&remote.open_mirrors(stores)?, upstream)?
+                    .ok_or(error);
             }
             version => {
                 let version = version?;
@@ -340,6 +328,40 @@ impl<'a> RevisionReader<'a> {
         };
         let state = BranchState::from_published(&mirror.branch, mirror.hash, Some(remote.upstream));
         Ok(Checkout { branch: mirror.branch, state })
+    }
+
+    /// Returns the last state of `upstream` that this host has, unless the local branch of that name knows
+    /// of a later one. A sync beside a fetch daemon can leave its last entries in the local branch alone.
+    fn check_out_last_fetch(
+        &self,
+        mirrors: &Mirrors,
+        upstream: Upstream,
+    ) -> Result<Option<Checkout>> {
+        let (state, catalog) = (&self.workspace.state, mirrors.get_catalog());
+        let local = match state.branch_name == upstream.branch {
+            true => Some(state.branch.clone()),
+            false => self.workspace.read_saved_branches()?.0.remove(&upstream.branch),
+        };
+        let local = local.filter(|branch| branch.upstream.as_ref() == Some(&upstream));
+        let last_entry = local.as_ref().and_then(BranchState::get_last_upstream_entry);
+        let range = catalog.find_newest_version()?.map(VersionRange::from_version);
+        let Some(mirror) = range.map(|it| catalog.read_mirror(it)).transpose()?.flatten() else {
+            return Ok(None);
+        };
+        if last_entry.is_none_or(|entry| entry.index <= mirror.get_last_index()) {
+            let state = BranchState::from_published(&mirror.branch, mirror.hash, Some(upstream));
+            return Ok(Some(Checkout { branch: mirror.branch, state }));
+        }
+        let Some(local) = local.filter(|it| last_entry == Some(it.published)) else {
+            return Ok(None);
+        };
+        let (entry, version) = (local.published, local.published_version);
+        let branch = self.workspace.stores.get_nodes().get_object(&local.head)?;
+        let selection = Selection { entry, version, ..Selection::default() };
+        let Checkout { branch, state } =
+            self.build_selection(&Checkout { branch, state: local }, selection)?;
+        let published = BranchState::from_published(&branch, state.head, Some(upstream));
+        Ok(Some(Checkout { branch, state: BranchState { pins: state.pins, ..published } }))
     }
 
     /// Returns the commit that has `skipped_count` users' commits after it in the log of `source`.

@@ -55,11 +55,9 @@ const MAX_NAME_LENGTH: usize = 100;
 
 /// Checks the name of a branch or a remote. `subject` says which.
 pub(crate) fn validate_name(subject: &str, name: &str) -> Result<()> {
-    let is_allowed = |character: char| {
-        character.is_ascii_alphanumeric()
-            || "._-".contains(character)
-            || (character == '/' && subject == "branch")
-    };
+    let punctuation = if subject == "branch" { "._-/" } else { "._-" };
+    let is_allowed =
+        |character: char| character.is_ascii_alphanumeric() || punctuation.contains(character);
     let has_valid_start = name.starts_with(|character: char| character.is_ascii_alphanumeric());
     if has_valid_start
         && name.len() <= MAX_NAME_LENGTH
@@ -70,7 +68,7 @@ pub(crate) fn validate_name(subject: &str, name: &str) -> Result<()> {
     }
     let message = format!(
         "{name:?} is not a {subject} name: it must start with a letter or a digit, have at most \
-         {MAX_NAME_LENGTH} letters, digits, '.', '_' or '-', and not be HEAD"
+         {MAX_NAME_LENGTH} letters, digits or characters of {punctuation:?}, and not be HEAD"
     );
     Err(Error::refuse(ErrorCode::Usage, message))
 }

@@ -99,6 +99,9 @@ pub(crate) fn reset_branch(
     }
     let checkout =
         RevisionReader::new(&update, connections).upgrade_checkout(checkout, old.get_head())?;
+    if checkout.state.published.index < old.state.branch.published.index {
+        store_last_sync(&old, connections)?;
+    }
     update.state.branch = checkout.state;
     update.set_head(checkout.branch);
     update.edit_working_set().clear();
@@ -138,6 +141,28 @@ pub(crate) fn reset_branch(
     record_pushed_commits(&mut update, old.get_clean_branch(), &old.state.branch)?;
     update.add_pins([])?;
     update.finish()
+}
+
+/// Gives the store the entries of the last sync, if only the current branch has them. Otherwise its remote
+/// branch would seem to move back with a reset while the remote is unavailable.
+fn store_last_sync(workspace: &Workspace, connections: &ConnectionCache) -> Result<()> {
+    let Workspace { stores, state, .. } = workspace;
+    let BranchState { upstream, published, progress, .. } = &state.branch;
+    let is_mirrored = !state.mode.is_lazy && progress.common_index == published.index;
+    let Some(upstream) = upstream.clone().filter(|_| is_mirrored) else { return Ok(()) };
+    let store = || -> Result<()> {
+        let mut remote = connections.get_anonymous_branch(stores, state, upstream)?;
+        if remote.database_id.is_some() {
+            let (history, head) = (workspace.get_history(), workspace.get_head());
+            remote.open_mirrors(stores)?.store_extension(history, head, published.index)?;
+        }
+        Ok(())
+    };
+    match store() {
+        Err(error) if matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io) => Err(error),
+        // The mirror may be damaged or have another history, and a reset needs no credentials.
+        _ => Ok(()),
+    }
 }
 
 /// Adds those of `commits` that merge into the head. One whose parents it lacks does not.

@@ -212,6 +212,11 @@ impl ChunkStore for FetchingStore {
         }
     }
 
+    /// A lazy clone fetches by path what this does not find. A restricted token cannot fetch by hash alone.
+    fn find_chunk(&self, hash: &ChunkHash) -> Option<Chunk> {
+        self.get_local_store().find_chunk(hash)
+    }
+
     fn contains_chunk(&self, hash: &ChunkHash) -> Result<bool, StoreError> {
         self.get_local_store().contains_chunk(hash)
     }

@@ -192,7 +192,6 @@ impl Connection {
         let _scope = (options.parameters.is_empty() && statements.iter().all(is_plain))
             .then(|| super::tracing::begin_tracing(transaction.get_workspace(), statements, &[]));
         self.transaction.insert(transaction).add_savepoint(SCRIPT_SAVEPOINT);
-        let expected_row_count = options.expected_row_count;
         let is_ddl = |statement: &Statement| *statement.kind() == StatementKind::Ddl;
         // Each savepoint has the number of `row_counts` that precede it.
         let (mut row_counts, mut savepoints) = (Vec::new(), vec![(SCRIPT_SAVEPOINT, 0)]);
@@ -220,7 +219,7 @@ impl Connection {
                         self.run_statement(statement, &parameters, sink)?.changed_row_count;
                     if is_write(statement) && expected_index.is_none() {
                         expected_index = Some(row_counts.len());
-                        require_row_count(expected_row_count, row_count)?;
+                        require_row_count(options, row_count)?;
                     }
                     row_counts.push(row_count);
                 }
@@ -232,7 +231,7 @@ impl Connection {
             }
             track_savepoints(statement.kind(), &mut savepoints, &mut row_counts);
         }
-        require_row_count(expected_row_count, expected_index.map_or(0, |index| row_counts[index]))?;
+        require_row_count(options, expected_index.map_or(0, |index| row_counts[index]))?;
         Ok(row_counts)
     }
 }
@@ -311,11 +310,13 @@ fn require_same_row_counts(first_run: &[u64], rerun: &[u64]) -> Result<()> {
     }
 }
 
-fn require_row_count(expected: Option<u64>, actual: u64) -> Result<()> {
-    match expected.filter(|expected| *expected != actual) {
-        Some(expected) => Err(Error::ClaimLost(format!(
-            "the first statement changed {actual} row(s), not {expected}"
-        ))),
-        None => Ok(()),
-    }
+fn require_row_count(options: &ScriptOptions, actual: u64) -> Result<()> {
+    let Some(expected) = options.expected_row_count.filter(|expected| *expected != actual) else {
+        return Ok(());
+    };
+    let cause = format!("the first statement changed {actual} row(s), not {expected}");
+    Err(match options.is_claim {
+        true => Error::ClaimLost(cause),
+        false => Error::refuse(ErrorCode::Conflict, format!("the script was rolled back: {cause}")),
+    })
 }

@@ -45,7 +45,7 @@ pub(crate) struct DeliveryState {
     unreported_commits: Vec<(String, String, CommitId)>,
 }
 
-/// Where the next push records that its commits are in doubt. See `journal/deferred-push-mark.md`.
+/// Where the next push records that its commits are in doubt. See `journal/decisions/deferred-push-mark.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 enum MarkStorage {
     /// In a new state, which is synced.

@@ -3,7 +3,7 @@
 //! The state records where the clone was last opened. A copy of the files differs from that in an
 //! inode or a timestamp. A copy of the disk differs only as the original does after a reboot, so
 //! both take a new ID and name the former one, and the remote decides whether another clone still
-//! uses it. See `journal/copied-clones.md`.
+//! uses it. See `journal/decisions/copied-clones.md`.
 
 use std::path::Path;
 

@@ -2,7 +2,7 @@
 //!
 //! A push may write its mark to the annotation of the state file, which is not synced. Wherever that
 //! mark may be lost, and in a copy, every unacknowledged commit is in doubt. See
-//! `journal/deferred-push-mark.md`.
+//! `journal/decisions/deferred-push-mark.md`.
 
 use anabranch_base::Record;
 use anabranch_history::Branch;
@@ -57,7 +57,9 @@ pub(super) fn mark_all_in_doubt(nodes: &NodeStore, state: &mut CloneState) -> Re
     if progress.pushed_position >= head.get_end_position() {
         return Ok(());
     }
-    let first_index = head.find_first_held_index(nodes)?.max(progress.common_index + 1);
+    // A lazy clone holds the whole log, but has retained only its end, and may be offline.
+    let first_held_index = if state.mode.is_lazy { 1 } else { head.find_first_held_index(nodes)? };
+    let first_index = first_held_index.max(progress.common_index + 1);
     for entry in head.read_entries(nodes, first_index..=u64::MAX, Direction::Backward)? {
         if let Some(last) = entry?.commits.last() {
             progress.mark_in_doubt([&last.commit]);

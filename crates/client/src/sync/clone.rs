@@ -27,7 +27,6 @@ pub struct CloneRequest<'a> {
     /// The branch. By default `main`.
     pub branch: Option<&'a str>,
     /// Whether the clone fetches rows when it reads them, instead of downloading all. It cannot share a store.
-    #[doc(hidden)]
     pub is_lazy: bool,
     /// Whether the remote keeps no record of the clone, so that its work does not block a retirement.
     pub is_ephemeral: bool,

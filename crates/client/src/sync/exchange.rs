@@ -3,7 +3,7 @@
 //! The lock is released for each call to the remote. Other processes then see a state that a crash
 //! at that point would also leave, so they need not know of the operation. When it has the lock
 //! again, the operation continues only if the branch has at most gained commits. Otherwise it
-//! records what the remote acknowledged and starts again. See `journal/unlocked-sync.md`.
+//! records what the remote acknowledged and starts again. See `journal/decisions/unlocked-sync.md`.
 
 use std::collections::BTreeSet;
 

@@ -10,7 +10,7 @@ use super::scripts::settle_request;
 use super::{SyncReport, push_and_pull, run_command};
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneStorage, Update};
-use crate::upgrade::migrate_clone;
+use crate::upgrade::apply_migrations;
 use crate::{
     ConflictPolicy, Error, ErrorCode, MigrateReport, MigrationSource, Result, VersionError,
 };
@@ -36,19 +36,21 @@ pub(crate) fn migrate_and_sync(
         let Error::SchemaVersion(VersionError::Older { local, .. }) = error else {
             break Err(error);
         };
-        let result = migrate_from_remote(storage, connections, remote);
+        let mut report = MigrateReport::default();
+        let result = migrate_from_remote(storage, connections, remote, &mut report);
         // The version error would have told the caller, and no later command does.
         if progress.has_discarded_claim {
             break Err(Error::ClaimLost("the remote was upgraded before it received it".into()));
         }
-        let has_pulled = std::mem::take(&mut pulls_first);
+        let has_pulled = std::mem::take(&mut pulls_first) && report.applied.is_empty();
         match result {
-            // A lazy clone that is far behind has to resolve its conflicts before the migration.
+            // A lazy clone that is far behind has to resolve its conflicts before each migration.
             Err(Error::Refused { code: ErrorCode::Limit, .. }) if !has_pulled => pulls_first = true,
-            Ok(report) if report.schema_version > local => migration.append_report(report),
-            Ok(_) => break Err(error),
+            Ok(()) if report.schema_version > local => {}
+            Ok(()) => break Err(error),
             Err(error) => break Err(error),
         }
+        migration.append_report(report);
     };
     let report = result.map_err(|error| total.add_resolution_to(error))?.prepend_report(total);
     migration.schema_version = storage.load_workspace()?.get_version();
@@ -86,7 +88,8 @@ fn migrate_from_remote(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     remote: Option<&str>,
-) -> Result<MigrateReport> {
+    report: &mut MigrateReport,
+) -> Result<()> {
     let state = storage.read_state()?;
     let remote = remote.unwrap_or(state.get_default_remote());
     let branch_name = format!("{remote}/{}", state.branch_name);
@@ -94,7 +97,7 @@ fn migrate_from_remote(
         Some(upstream) if upstream.remote != remote => MigrationSource::Branch(&branch_name),
         _ => MigrationSource::Remote,
     };
-    migrate_clone(storage, connections, source, None)
+    apply_migrations(storage, connections, source, None, report)
 }
 
 impl MigrateReport {

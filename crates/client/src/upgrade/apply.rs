@@ -332,7 +332,7 @@ impl Migrator<'_> {
     }
 
     /// The store has migrated `previous`, the state before the upgrade entry. After pulling up to there,
-    /// only the clone's own work remains to be propagated (`journal/upgrading-a-clone.md`). If that work
+    /// only the clone's own work remains to be propagated (`journal/decisions/upgrading-a-clone.md`). If that work
     /// conflicts with the pulled commits, the clone switches without them, and a later sync reports it.
     fn pull_and_switch(
         &self,

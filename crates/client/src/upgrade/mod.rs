@@ -110,6 +110,18 @@ pub(crate) fn migrate_clone(
     source: MigrationSource,
     target: Option<SchemaVersion>,
 ) -> Result<MigrateReport> {
+    let mut report = MigrateReport::default();
+    apply_migrations(storage, connections, source, target, &mut report).map(|()| report)
+}
+
+/// Like [`migrate_clone`]. After a failure, `report` has the migrations that were applied before it.
+pub(crate) fn apply_migrations(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    source: MigrationSource,
+    target: Option<SchemaVersion>,
+    report: &mut MigrateReport,
+) -> Result<()> {
     let workspace = storage.load_workspace()?;
     let PendingMigrations { mut files, remote } =
         list_pending_migrations(storage, connections, &workspace, source, false)?;
@@ -123,7 +135,6 @@ pub(crate) fn migrate_clone(
     if remote.is_none() && !files.is_empty() {
         require_reproducible_on_main(storage, &workspace, &files)?;
     }
-    let mut report = MigrateReport::default();
     let own_store = workspace.stores.get_own_store();
     let branch_name = &workspace.state.branch_name;
     let is_pending = || -> Result<bool> {
@@ -138,7 +149,7 @@ pub(crate) fn migrate_clone(
         };
         for file in &files {
             let remote = remote.as_ref();
-            apply_migration(storage, connections, branch_name, file, source, remote, &mut report)?;
+            apply_migration(storage, connections, branch_name, file, source, remote, report)?;
         }
     }
     let workspace = storage.load_workspace()?;
@@ -156,7 +167,8 @@ pub(crate) fn migrate_clone(
         }
         storage.collect_garbage_if_due(&workspace.stores);
     }
-    Ok(MigrateReport { schema_version: workspace.get_version(), ..report })
+    report.schema_version = workspace.get_version();
+    Ok(())
 }
 
 /// Implements [`crate::Repository::prepare_migration`].

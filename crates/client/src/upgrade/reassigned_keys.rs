@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use anabranch_history::{Branch, Commit, History, RowDelta, TableWrites, WriteKind};
+use anabranch_history::{Branch, Commit, History, RowDelta, WriteKind};
 use anabranch_table::{ColumnId, Key, RowId, Schema, TableId, TableSchema, Value};
 
 use crate::Result;
@@ -44,6 +44,7 @@ struct Write<'a> {
     schema: &'a Schema,
     table: &'a TableSchema,
     key: Key,
+    /// An insert, if the write has put another row under the key and records it.
     delta: RowDelta,
     /// Whether the key identifies another row afterwards, or none.
     is_replacing: bool,
@@ -147,20 +148,12 @@ fn visit_writes(
         let schema = &*history.get_schema(branch, changeset.version)?;
         for (table, writes) in &changeset.tables {
             let table = schema.require_table(*table)?;
-            for (index, item) in writes.list_deltas(history.get_nodes(), table).enumerate() {
-                let (key, delta) = item?;
-                let is_replacing = !matches!(delta, RowDelta::Update(_))
-                    || match writes {
-                        TableWrites::Rows(writes) => {
-                            matches!(
-                                writes[index].kind,
-                                WriteKind::FormerKey | WriteKind::Replacement
-                            )
-                        }
-                        TableWrites::Bulk(write) => {
-                            write.is_key_update(history.get_nodes(), &key)?
-                        }
-                    };
+            for write in writes.list_writes(history.get_nodes(), table) {
+                let write = write?;
+                let is_replacing = write.is_structural() || write.kind == WriteKind::Replacement;
+                let insert = write.get_inserted_bytes().cloned().map(RowDelta::Insert);
+                let (key, delta) =
+                    (write.key.clone(), insert.unwrap_or_else(|| write.delta.clone()));
                 visit(Write { schema, table, key, delta, is_replacing })?;
             }
         }

@@ -1,10 +1,13 @@
 //! A fetch daemon builds the next version ahead, so that the cost of `migrate` does not follow the data.
 
-use std::sync::Arc;
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Barrier};
 use std::time::{Duration, Instant};
 
-use anabranch_client::{ConflictPolicy, Options, Progress, PushOptions, Side, UpgradeMode};
+use anabranch_client::{
+    ConflictPolicy, MigrationSource, Options, Progress, PushOptions, Side, UpgradeMode,
+};
 use anabranch_store::{DiskStore, OsFileSystem};
 use parking_lot::Mutex;
 
@@ -87,6 +90,45 @@ fn plain_upgrade_leaves_no_bulk_work_to_the_clones_of_an_active_store() {
     assert!(measure_directory(clone.get_directory()) < 256 << 10);
     assert_converged(&remote, &[&clone, &admin]);
     assert_eq!(clone.query("SELECT count(*), sum(kind = 'pending') FROM events"), "35003|1");
+}
+
+#[test]
+fn clones_that_migrate_at_once_bring_an_old_result_up_to_date_only_once() {
+    const CLONE_COUNT: usize = 8;
+    let (remote, admin) = start_large_remote();
+    let names = Vec::from_iter((0..CLONE_COUNT).map(|index| format!("clone-{index}")));
+    let clones = Vec::from_iter(names.iter().map(|name| remote.create_clone(name)));
+    for (name, clone) in names.iter().zip(&clones) {
+        clone.commit_sql(&format!("INSERT INTO events VALUES ('{name}', '{name}', 'pending')"));
+    }
+    admin.migrate_to(2);
+    admin.push(STAGE).unwrap();
+    clones[0].prepare_migration(MigrationSource::Remote).unwrap();
+    // Propagating this many rows runs the rekey again, whose tasks report from threads of their own.
+    let writer = remote.create_clone("writer");
+    writer.commit_sql(&format_event_insert(5000).replace("'n' ||", "'m' ||"));
+    writer.sync();
+    admin.push(PushOptions { store_timeout: Some(Duration::ZERO), ..SWITCH }).unwrap();
+    let (barrier, rekeying_names) =
+        (Barrier::new(CLONE_COUNT), Arc::new(Mutex::new(HashSet::new())));
+    let migrate = |name: &String| {
+        let (names, own_name) = (Arc::clone(&rekeying_names), name.clone());
+        let own_thread = std::thread::current().id();
+        let record = move |_: &Progress| {
+            names
+                .lock()
+                .extend((std::thread::current().id() != own_thread).then(|| own_name.clone()));
+        };
+        let options = Options { progress: Some(Arc::new(record)), ..remote.get_options() };
+        let clone = remote.open_clone(name, options);
+        barrier.wait();
+        clone.migrate_from_remote();
+    };
+    std::thread::scope(|scope| names.iter().for_each(|name| _ = scope.spawn(|| migrate(name))));
+    // A second one replaces the first if an overloaded machine delays its heartbeat.
+    assert!((1..=2).contains(&rekeying_names.lock().len()), "{rekeying_names:?}");
+    assert_converged(&remote, &Vec::from_iter(&clones));
+    assert_eq!(clones[0].query("SELECT count(*), sum(kind = 'pending') FROM events"), "35010|8");
 }
 
 #[test]

@@ -188,7 +188,7 @@ fn delete_orphan_that_its_deleted_parent_counts(delivery: &str) {
     run_scenario(schema, "INSERT INTO issues VALUES (1)", &script);
 }
 
-/// The false conflict is open; see journal/bug-deleted-orphan-subtracted-twice.md.
+/// The false conflict is open; see journal/bugs/fixed/deleted-orphan-subtracted-twice.md.
 #[test]
 #[should_panic(expected = "b sync\n  left: \"the merge has 1 conflict")]
 fn deleted_orphan_does_not_conflict_if_only_its_deleted_parent_counts_it() {

@@ -3,9 +3,20 @@
 use anabranch_client::{CloneRequest, ConflictPolicy, ErrorCode, PushOptions};
 
 use crate::backups::{RECOVER, back_up, push_long_history, restore_backup};
-use crate::support::{Remote, assert_fails};
+use crate::support::{Remote, TestClone, assert_fails};
 
 const INCREMENT: &str = "UPDATE issues SET view_count = view_count + 1 WHERE id = 'a'";
+
+/// Restores the backup. `clone` must recover its branch `task` only after the remote's is deleted.
+#[track_caller]
+fn assert_recovery_needs_free_name(remote: &mut Remote, clone: &mut TestClone, expected: &str) {
+    restore_backup(remote, &mut [clone]);
+    assert_fails(clone.push(RECOVER), ErrorCode::Usage);
+    remote.cluster.create_client("tracker").delete_branch("task").unwrap();
+    clone.push(RECOVER).unwrap();
+    let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
+    assert_eq!(clone.query_at("origin/task", query), expected);
+}
 
 /// Both branches named `task` inherit a commit of `release`, which the backup lacks.
 fn check_branch_of_deleted_source(is_source_deleted_first: bool, has_pulled: bool) {
@@ -30,12 +41,7 @@ fn check_branch_of_deleted_source(is_source_deleted_first: bool, has_pulled: boo
     if has_pulled {
         clone.sync();
     }
-    restore_backup(&mut remote, &mut [&mut clone]);
-    assert_fails(clone.push(RECOVER), ErrorCode::Usage);
-    remote.cluster.create_client("tracker").delete_branch("task").unwrap();
-    clone.push(RECOVER).unwrap();
-    let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
-    assert_eq!(clone.query_at("origin/task", query), "2|2");
+    assert_recovery_needs_free_name(&mut remote, &mut clone, "2|2");
 }
 
 #[test]
@@ -75,12 +81,7 @@ fn lost_branch_is_not_merged_with_a_deleted_one_that_has_merged_the_same_commit_
     remote.cluster.create_client("tracker").delete_branch("task").unwrap();
     clone.commit_sql(INCREMENT);
     clone.sync();
-    restore_backup(&mut remote, &mut [&mut clone]);
-    assert_fails(clone.push(RECOVER), ErrorCode::Usage);
-    remote.cluster.create_client("tracker").delete_branch("task").unwrap();
-    clone.push(RECOVER).unwrap();
-    let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
-    assert_eq!(clone.query_at("origin/task", query), "2|2");
+    assert_recovery_needs_free_name(&mut remote, &mut clone, "2|2");
 }
 
 #[test]
@@ -153,4 +154,53 @@ fn clone_that_continues_on_a_recreated_branch_takes_its_id() {
     clone.sync();
     restore_backup(&mut remote, &mut [&mut clone]);
     assert_fails(clone.push(RECOVER), ErrorCode::Usage);
+}
+
+#[test]
+fn lost_branch_is_not_merged_with_a_deleted_one_that_has_its_name_in_the_backup() {
+    for (name, has_pulled) in
+        [("task", true), ("task", false), ("renamed", true), ("renamed", false)]
+    {
+        let mut remote = Remote::start_tracker();
+        let [discarded, mut clone] = ["discarded", "clone"].map(|name| remote.create_clone(name));
+        discarded.create_branch("task", None, true).unwrap();
+        discarded.commit_sql("DELETE FROM events");
+        discarded.sync();
+        back_up(&remote);
+        remote.cluster.create_client("tracker").delete_branch("task").unwrap();
+        clone.create_branch("task", None, true).unwrap();
+        clone.commit_sql(INCREMENT);
+        clone.push(PushOptions::default()).unwrap();
+        if has_pulled {
+            clone.sync();
+        }
+        restore_backup(&mut remote, &mut [&mut clone]);
+        assert_fails(clone.push(RECOVER), ErrorCode::Usage);
+        match name {
+            "task" => remote.cluster.create_client("tracker").delete_branch(name).unwrap(),
+            _ => clone.create_branch(name, None, true).unwrap(),
+        }
+        clone.push(RECOVER).unwrap();
+        let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
+        assert_eq!(remote.create_clone("other").query_at(&format!("origin/{name}"), query), "1|2");
+    }
+}
+
+#[test]
+fn lost_branch_is_not_merged_with_a_deleted_one_that_started_from_the_same_branch() {
+    let mut remote = Remote::start_tracker();
+    let [discarded, mut clone] = ["discarded", "clone"].map(|name| remote.create_clone(name));
+    for clone in [&discarded, &clone] {
+        clone.create_branch("release", None, true).unwrap();
+        clone.commit_sql(INCREMENT);
+        clone.sync();
+        clone.create_branch("task", None, true).unwrap();
+    }
+    discarded.commit_sql("DELETE FROM events");
+    discarded.sync();
+    back_up(&remote);
+    remote.cluster.create_client("tracker").delete_branch("task").unwrap();
+    clone.commit_sql(INCREMENT);
+    clone.sync();
+    assert_recovery_needs_free_name(&mut remote, &mut clone, "3|2");
 }

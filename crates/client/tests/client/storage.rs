@@ -131,6 +131,12 @@ fn deleted_clone_releases_its_part_of_a_shared_store() {
     let remote = start_remote(true);
     drop(create_busy_clone(&remote, "deleted"));
     let other = advance_and_collect(&remote, "other");
+    if remote.keeps_tails {
+        // The store has the last sync only after a fetch, and the clone leaves the old trees at its next pull.
+        other.fetch(None).unwrap();
+        other.collect_garbage(false).unwrap();
+        other.try_pull().unwrap();
+    }
     let pinned_bytes = other.collect_garbage(false).unwrap().bytes_after;
     fs::remove_dir_all(remote.get_path("deleted")).unwrap();
     let released_bytes = pinned_bytes - other.collect_garbage(false).unwrap().bytes_after;

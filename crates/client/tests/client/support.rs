@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anabranch_client::{
-    CloneRequest, CommitId, ConflictPolicy, ErrorCode, GarbageCollector, MigrateReport,
-    MigrationFile, MigrationSource, Options, PushOptions, Repository, Result, ResultSet, RootHash,
-    SchemaVersion, ScriptOptions, ScriptReport, SyncReport, TailPolicy, UpgradeMode, Value,
+    CloneRequest, CommitId, ConflictPolicy, Credentials, ErrorCode, GarbageCollector,
+    MigrateReport, MigrationFile, MigrationSource, Options, PushOptions, Repository, Result,
+    ResultSet, RootHash, SchemaVersion, ScriptOptions, ScriptReport, SyncReport, TailPolicy,
+    UpgradeMode, Value,
 };
+use anabranch_protocol::{Role, TokenRestrictions};
 use anabranch_server::Limits;
 use anabranch_server::testing::{LONG_SILENCE_TIMEOUT, TestCluster, create_test_directory};
 use itertools::Itertools;
@@ -82,7 +84,7 @@ fn start_default_node() -> TestCluster {
 pub enum CloneKind {
     Full,
     Lazy,
-    /// Lazy, with the smallest caches, and without any chunk that a request does not need.
+    /// Lazy, with the smallest caches, a restricted token, and no chunk that a request does not need.
     Uncached,
 }
 
@@ -105,6 +107,8 @@ pub struct Remote {
     /// Whether pulls leave deltas, as they do beside a fetch daemon. `ANABRANCH_TEST_TAILS` sets it
     /// for all tests.
     pub keeps_tails: bool,
+    /// The token of clones, in place of the cluster's.
+    pub credentials: Option<Credentials>,
 }
 
 impl Remote {
@@ -143,13 +147,28 @@ impl Remote {
             shares_store: false,
             clone_kind: CLONE_KIND.get(),
             keeps_tails: std::env::var_os("ANABRANCH_TEST_TAILS").is_some(),
+            credentials: None,
         };
         let founder = remote.init("founder");
         founder.migrate_to(1);
         founder.commit_sql(rows_sql);
         founder.add_remote("origin", &remote.get_url()).unwrap();
         founder.push(PushOptions::default()).unwrap();
-        remote
+        if remote.clone_kind == CloneKind::Uncached {
+            remote.with_restricted_token()
+        } else {
+            remote
+        }
+    }
+
+    /// Gives later clones a token for this database alone, which cannot fetch a chunk by its hash.
+    pub fn with_restricted_token(self) -> Self {
+        let restrictions =
+            TokenRestrictions { database: Some("tracker".into()), ..Default::default() };
+        let client = self.cluster.create_client("tracker");
+        let token =
+            client.create_restricted_token(Role::Admin, "clones", None, restrictions).unwrap().0;
+        Self { credentials: Some(Credentials { token, ..self.cluster.get_credentials() }), ..self }
     }
 
     /// Asserts that a sync of `clone` stops and changes no root hash. Returns the kind and the rows of each
@@ -194,7 +213,7 @@ impl Remote {
 
     pub fn get_options(&self) -> Options {
         Options {
-            credentials: Some(self.cluster.get_credentials()),
+            credentials: self.credentials.clone().or_else(|| Some(self.cluster.get_credentials())),
             retry_timeout: Some(Duration::from_secs(60)),
             silence_timeout: Some(LONG_SILENCE_TIMEOUT),
             garbage_collector: GarbageCollector::Manual,

@@ -64,9 +64,10 @@ fn push_and_fetch_do_not_move_the_view() {
             right.commit_sql("UPDATE issues SET view_count = view_count + 1 WHERE id = 'a'");
             assert_eq!(right.push(PushOptions::default()).unwrap().acknowledged_commits.len(), 1);
         }
+        // Beside a fetch daemon, the short sync of `left` has not written to the store.
         assert_eq!(
             right.fetch(None).unwrap().pulled_commit_count,
-            3 + u64::from(!remote.shares_store)
+            3 + u64::from(!remote.shares_store || remote.keeps_tails)
         );
         assert_eq!(right.query("SELECT id, view_count FROM issues"), "a|3, b|0");
         assert_eq!(right.try_pull().unwrap().pulled_commit_count, 1);

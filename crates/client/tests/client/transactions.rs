@@ -156,7 +156,12 @@ fn script_honors_read_only_and_counts_no_row_that_it_rolled_back() {
     let script = "BEGIN READ ONLY; COMMIT; SAVEPOINT s; DELETE FROM issues; ROLLBACK TO s;
         UPDATE issues SET view_count = 1 WHERE id = 'a'";
     let expecting = ScriptOptions { expected_row_count: Some(2), ..options };
-    assert!(matches!(clone.run_script(script, expecting), Err(Error::ClaimLost(_))));
+    let error = clone.run_script(script, expecting).unwrap_err();
+    assert_eq!((error.get_code(), error.get_hint()), (ErrorCode::Conflict, None));
+    assert_eq!(
+        error.to_string(),
+        "the script was rolled back: the first statement changed 0 row(s), not 2"
+    );
     assert_eq!(clone.run_script(script, options).unwrap().changed_row_count, 1);
     assert_eq!(clone.query("SELECT view_count FROM issues"), "1, 0");
 }

@@ -10,7 +10,7 @@
 //!
 //! The membership on the disk may be old too. So the node also probes whoever contacts it, and
 //! returns to recovery whenever it finds evidence of a later history.
-//! `journal/disk-loss-safety.md` and `journal/stale-membership.md` have the full argument.
+//! `journal/decisions/disk-loss-safety.md` and `journal/decisions/stale-membership.md` have the full argument.
 
 mod decision;
 mod evidence;

@@ -15,7 +15,8 @@
 //!
 //! The seal names the last committed entry, which is known only after that entry's batch is durable.
 //! Version 1 has no such entry in its seal, and lacks some kinds of record. Version 3 added a
-//! further kind.
+//! further kind. Version 4 has the same records, but its proposals can have commands that release
+//! 0.2.0 would take for damage. Raise the version whenever an earlier release cannot apply a proposal.
 
 use std::path::Path;
 
@@ -23,7 +24,7 @@ use crate::LogError;
 use crate::types::{LeaderId, LogId};
 
 const MAGIC: &[u8; 8] = b"ANBRRAFT";
-pub(super) const FORMAT_VERSION: u32 = 3;
+pub(super) const FORMAT_VERSION: u32 = 4;
 pub(super) const SEGMENT_HEADER_LENGTH: usize = 40;
 pub(super) const BATCH_HEADER_LENGTH: usize = 16;
 pub(super) const SEAL_LENGTH: usize = BATCH_HEADER_LENGTH + 28;

@@ -22,6 +22,18 @@ pub fn load_database(
     progress: Progress,
 ) -> Result<()> {
     let directory = work_directory.join("loader");
+    fill_database(product, workload, database_url, &directory, progress)?;
+    Ok(fs::remove_dir_all(directory)?)
+}
+
+/// Loads through `directory/clone`, and leaves that clone and `directory/migrations`.
+pub fn fill_database(
+    product: &Product,
+    workload: &Workload,
+    database_url: &str,
+    directory: &Path,
+    progress: Progress,
+) -> Result<()> {
     let (clone_directory, migrations) = (directory.join("clone"), directory.join("migrations"));
     workload.profile.write_migrations(&migrations)?;
     product.execute_command(&["init", convert_path(&clone_directory)?])?;
@@ -37,7 +49,7 @@ pub fn load_database(
     clone.execute_command(&["remote", "add", "origin", database_url])?;
     clone.execute_command(&["push"])?;
     progress.print_message(format_args!("Pushed version 1 to {database_url}"));
-    Ok(fs::remove_dir_all(directory)?)
+    Ok(())
 }
 
 /// Streams the rows through a pipe, so the CSV takes no disk space.

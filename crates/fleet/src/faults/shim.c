@@ -1,6 +1,6 @@
 /* An LD_PRELOAD library for the processes that `fleet faults` starts.
  *
- * FLEET_PORT_MAP ("PORT:PROXY_PORT,...") redirects connections to 127.0.0.1 through proxies.
+ * FLEET_PORT_MAP ("PORT:PROXY_PORT,...") redirects IPv4 connections to proxies on 127.0.0.1.
  * FLEET_CONTROL_FILE names a `struct control`, which the driver rewrites while the process runs. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -63,14 +63,16 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 int connect(int descriptor, __CONST_SOCKADDR_ARG argument, socklen_t length) {
     LOAD_NEXT(connect);
     const struct sockaddr_in *address = argument.__sockaddr_in__;
-    if (length < sizeof *address || address->sin_family != AF_INET ||
-        address->sin_addr.s_addr != htonl(INADDR_LOOPBACK))
+    if (length < sizeof *address || address->sin_family != AF_INET)
         return next(descriptor, argument, length);
     struct sockaddr_in target = *address;
     const char *map = getenv("FLEET_PORT_MAP");
     unsigned short port, proxy_port;
     for (int size; map && sscanf(map, "%hu:%hu,%n", &port, &proxy_port, &size) == 2; map += size)
-        if (address->sin_port == htons(port)) target.sin_port = htons(proxy_port);
+        if (address->sin_port == htons(port)) {
+            target.sin_port = htons(proxy_port);
+            target.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
+        }
     return next(descriptor, (const struct sockaddr *)&target, sizeof target);
 }
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use anabranch_client::{Options, Repository};
+use anabranch_client::{ConflictPolicy, GarbageCollector, Options, Repository, TailPolicy};
 use anabranch_history::Branch;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
@@ -73,6 +73,9 @@ pub struct MirrorOptions {
     /// Time queries after each of those pulls
     #[arg(long = "queries")]
     times_queries: bool,
+    /// Commits in each tail that grows as beside a fetch daemon that does not compact. Queries are timed on it
+    #[arg(long = "tails", value_name = "COMMITS", value_delimiter = ',')]
+    tail_counts: Vec<u32>,
     /// The fleet's commits a second in each run with a fetch daemon
     #[arg(long = "rates", value_name = "COMMITS_PER_SECOND", value_delimiter = ',')]
     rates: Vec<u32>,
@@ -135,7 +138,14 @@ impl Host<'_> {
     fn run_measurements(&mut self) -> Result<()> {
         for &commit_count in &self.options.backlog_counts {
             self.update_origin()?;
-            self.time_backlog(commit_count)?;
+            let pull = |clone: &Product, _: &Path| self.time_backlog(clone, commit_count);
+            self.compare_with_compacted(self.options.times_queries, pull)?;
+        }
+        for &commit_count in &self.options.tail_counts {
+            self.update_origin()?;
+            self.compare_with_compacted(true, |_, directory| {
+                self.grow_tail(directory, commit_count)
+            })?;
         }
         for &rate in &self.options.rates {
             self.update_origin()?;
@@ -218,32 +228,69 @@ impl Host<'_> {
         Ok(())
     }
 
-    fn time_backlog(&self, commit_count: u32) -> Result<()> {
-        let (client, progress) = (self.benchmark.client.without_daemon(), self.benchmark.progress);
-        let names = ["tail", "compacted"].map(|name| format!("{name}-{}", get_time()));
-        let (tail, compacted) =
-            (self.create_clone(&client, &names[0])?, self.create_clone(&client, &names[1])?);
-        tail.execute_command(&["gc"])?;
+    fn time_backlog(&self, clone: &Product, commit_count: u32) -> Result<()> {
         // One connection gives each commit its own entry.
         self.send_pushes(self.create_pushes(commit_count, None)?, 1, get_time())?;
         let (duration, output) =
-            self.run_on_host(|| time_command::<SyncOutput>(&tail, &["pull"]))?;
+            self.run_on_host(|| time_command::<SyncOutput>(clone, &["pull"]))?;
         let (pulled_count, byte_count) = (output.pulled_commit_count, output.bytes_received);
         ensure!(pulled_count == u64::from(commit_count), "a pull brought {pulled_count} commits");
-        progress.print_message(format_args!(
+        self.benchmark.progress.print_message(format_args!(
             "Pull of {commit_count} commits without a daemon: {} ms, {byte_count} bytes",
             duration / MILLISECOND
         ));
+        Ok(())
+    }
+
+    /// Pulls `commit_count` commits into the clone in `directory` while they are pushed, as deltas.
+    fn grow_tail(&self, directory: &Path, commit_count: u32) -> Result<()> {
+        let tail_policy = TailPolicy {
+            assumes_daemon: true,
+            commit_count: commit_count.into(),
+            ..TailPolicy::default()
+        };
+        let (credentials, garbage_collector) =
+            (Some(self.endpoint.credentials.clone()), GarbageCollector::Manual);
+        let options = Options { tail_policy, credentials, garbage_collector, ..Options::default() };
+        let (clone, pushes) =
+            (Repository::open(directory, options)?, self.create_pushes(commit_count, None)?);
+        let mut pull_count = 1;
+        std::thread::scope(|scope| {
+            let pusher = scope.spawn(|| self.send_pushes(pushes, CONNECTION_COUNT, get_time()));
+            while !pusher.is_finished() {
+                clone.pull(None, ConflictPolicy::Stop)?;
+                pull_count += 1;
+            }
+            join_thread(pusher)
+        })?;
+        clone.pull(None, ConflictPolicy::Stop)?;
+        let message = format_args!("A tail of {commit_count} commits, from {pull_count} pulls");
+        self.benchmark.progress.print_message(message);
+        Ok(())
+    }
+
+    /// Lets `pull` give a new clone a tail, and checks its rows. With `times_queries`, it compares queries
+    /// on that clone and on one with the same rows and no tail.
+    fn compare_with_compacted(
+        &self,
+        times_queries: bool,
+        pull: impl FnOnce(&Product, &Path) -> Result<()>,
+    ) -> Result<()> {
+        let client = self.benchmark.client.without_daemon();
+        let names = ["tail", "compacted"].map(|name| format!("{name}-{}", get_time()));
+        let directories = names.each_ref().map(|name| self.benchmark.directory.join(name));
+        let (tail, compacted) =
+            (self.create_clone(&client, &names[0])?, self.create_clone(&client, &names[1])?);
+        tail.execute_command(&["gc"])?;
+        pull(&tail, &directories[0])?;
         compacted.execute_command(&["gc"])?;
         compacted.execute_command(&["pull"])?;
-        if self.options.times_queries {
-            let directories = names.each_ref().map(|name| self.benchmark.directory.join(name));
+        if times_queries {
             let clones = [(&tail, &*directories[0]), (&compacted, &*directories[1])];
             self.run_on_host(|| QUERIES.iter().try_for_each(|it| self.time_query(clones, *it)))?;
         }
         self.require_remote_root(&tail)?;
-        let remove_clone = |name| std::fs::remove_dir_all(self.benchmark.directory.join(name));
-        Ok(names.iter().try_for_each(remove_clone)?)
+        Ok(directories.iter().try_for_each(std::fs::remove_dir_all)?)
     }
 
     /// Runs a query alternately on a clone with a tail and on one without, and compares the results.

@@ -1,8 +1,8 @@
 """The agents of `fleet queue --interface python`: the loop of `agents.rs`, in one thread for each."""
 
 import json
+import os
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +13,6 @@ RECOVERABLE_CODES = ["schema_version", "unavailable", "in_doubt", "usage"]
 
 settings = json.loads(sys.argv[1])
 statements = settings["statements"]
-output_lock = threading.Lock()
 
 
 def get_time() -> int:
@@ -21,8 +20,8 @@ def get_time() -> int:
 
 
 def report_event(event: object) -> None:
-    with output_lock:
-        sys.stdout.write(json.dumps(event) + "\n")
+    # A short write to a pipe is atomic. With a lock instead, most threads would be waiting for it.
+    os.write(sys.stdout.fileno(), f"{json.dumps(event)}\n".encode())
 
 
 def recover(database: anabranch.Connection, name: str, error: anabranch.Error) -> list[tuple[int, ...]]:

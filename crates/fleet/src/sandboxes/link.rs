@@ -8,23 +8,25 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+
+use super::timer::sleep_until;
 
 static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
     tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()
 });
 
 /// What a link has carried.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
     /// One for each connection, and one for each time that a server answers.
     pub round_trip_count: u64,
@@ -88,7 +90,7 @@ async fn forward_connection(
     round_trip: Duration,
     counters: Arc<Counters>,
 ) -> io::Result<()> {
-    sleep(round_trip).await;
+    sleep_until(Instant::now() + round_trip).await;
     let (mut server, has_request) = (TcpStream::connect(address).await?, AtomicBool::new(false));
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
@@ -144,7 +146,6 @@ async fn forward_bytes(
 mod tests {
     use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
-    use std::time::Instant;
 
     use super::*;
 

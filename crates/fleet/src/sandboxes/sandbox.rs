@@ -1,8 +1,11 @@
 //! One agent in an empty directory. It clones, claims an issue, commits and syncs, and is deleted.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anabranch_base::Timing;
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
 
 use super::Run;
 use super::link::DelayedLink;
@@ -19,7 +22,11 @@ const SYNC_COUNT: u64 = 4;
 const PENDING_COMMIT_COUNT: u32 = 10;
 
 /// What a sandbox has measured, and what the remote has acknowledged to it.
+#[derive(Default, Serialize, Deserialize)]
 pub struct SandboxResult {
+    pub index: u32,
+    /// The failure that has ended the sandbox early.
+    pub error: Option<String>,
     pub samples: Vec<Sample>,
     pub claimed_issue: u64,
     pub commit_messages: Vec<String>,
@@ -35,39 +42,49 @@ pub struct Sandbox<'a> {
     directory: PathBuf,
     version: u32,
     sequence: u32,
+    /// Those of the commands since the start of the step.
+    timings: Vec<Timing>,
     result: SandboxResult,
 }
 
 impl<'a> Sandbox<'a> {
-    pub fn create(run: &'a Run, index: u32, claimed_issue: u64) -> Result<Self> {
-        let link = DelayedLink::start(&run.node_addresses, run.round_trip)?;
+    pub fn create(run: &'a Run, index: u32) -> Result<Self> {
+        let round_trip = Duration::from_millis(run.options.round_trip_ms);
+        let link = DelayedLink::start(&run.node_addresses, round_trip)?;
         let variables = run.shim_control.list_variables(&run.shim_library, &link.port_map);
         let product = run.client.with_variables(variables);
         let directory = run.sandbox_directory.join(format!("sandbox-{index}"));
         let clone = product.with_clone_directory(&directory);
-        let result =
-            SandboxResult { samples: Vec::new(), claimed_issue, commit_messages: Vec::new() };
-        Ok(Self { run, index, link, product, clone, directory, version: 0, sequence: 0, result })
+        let claimed_issue = run.issues[index as usize];
+        let result = SandboxResult { index, claimed_issue, ..SandboxResult::default() };
+        let (version, sequence, timings) = Default::default();
+        Ok(Self { run, index, link, product, clone, directory, version, sequence, timings, result })
+    }
+
+    pub fn run(mut self, start_time: u64) -> SandboxResult {
+        let error = self.run_lifetime(start_time).err();
+        let error = error.map(|error| format!("sandbox {}: {error:#}", self.index));
+        error.iter().for_each(|error| eprintln!("{error}"));
+        SandboxResult { error, ..self.result }
     }
 
     /// The first claim counts from `start_time`, and each later step from its own start.
-    pub fn run_lifetime(mut self, start_time: u64) -> Result<SandboxResult> {
+    fn run_lifetime(&mut self, start_time: u64) -> Result<()> {
         sleep_until(start_time)?;
-        let arguments = [
-            "clone",
-            self.run.database_url,
-            convert_path(&self.directory)?,
-            "--lazy",
-            "--ephemeral",
-        ];
-        self.version =
-            self.product.query_json::<Status>(&arguments, COMMAND_TIMEOUT)?.schema_version;
+        let (product, directory) =
+            (self.product.clone(), convert_path(&self.directory)?.to_owned());
+        let arguments = ["clone", self.run.database_url, &directory, "--lazy", "--ephemeral"];
+        let mut response = self.run_command_of(&product, &arguments)?;
+        let status = response.parse_output::<Status>();
+        let status = status.with_context(|| format!("the clone failed: {:?}", response.outcome))?;
+        self.version = status.schema_version;
         self.claim_issue()?;
         self.add_sample(Measure::FirstClaim, start_time);
         for number in 1..=SYNC_COUNT {
-            sleep_until(start_time + self.run.lifetime * number / SYNC_COUNT)?;
-            self.link.take_traffic();
-            let commit_time = get_time();
+            sleep_until(
+                start_time + self.run.options.lifetime_seconds * SECOND * number / SYNC_COUNT,
+            )?;
+            let commit_time = self.begin_step();
             self.commit_edit()?;
             self.add_sample(Measure::Commit, commit_time);
             self.sync_commits()?;
@@ -76,13 +93,32 @@ impl<'a> Sandbox<'a> {
         let rows = self.clone.query_json(&["sql", &query], COMMAND_TIMEOUT)?;
         let expected = self.result.commit_messages.len();
         ensure!(get_first_cell(&rows).is_some_and(|it| it == expected), "{query} returned {rows}");
-        std::fs::remove_dir_all(&self.directory)?;
-        Ok(self.result)
+        Ok(std::fs::remove_dir_all(&self.directory)?)
+    }
+
+    fn run_command_of(&mut self, product: &Product, arguments: &[&str]) -> Result<Response> {
+        let mut arguments = arguments.to_vec();
+        arguments.extend(self.run.options.has_timing.then_some("--timing"));
+        let response = product.run_command(&arguments, COMMAND_TIMEOUT, None)?;
+        self.timings.extend(response.timing);
+        Ok(response)
+    }
+
+    fn run_command(&mut self, arguments: &[&str]) -> Result<Response> {
+        self.run_command_of(&self.clone.clone(), arguments)
+    }
+
+    /// Discards the counts of the commands since the last sample, and returns the time.
+    fn begin_step(&mut self) -> u64 {
+        self.link.take_traffic();
+        self.timings.clear();
+        get_time()
     }
 
     fn add_sample(&mut self, measure: Measure, start_time: u64) {
         let (duration, traffic) = (get_time() - start_time, self.link.take_traffic());
-        self.result.samples.push(Sample { measure, duration, traffic });
+        let timings = std::mem::take(&mut self.timings);
+        self.result.samples.push(Sample { measure, start_time, duration, traffic, timings });
     }
 
     fn run_edit(
@@ -95,7 +131,7 @@ impl<'a> Sandbox<'a> {
         let edit = build(EditBuilder::new(workload, dataset, id, self.version, 0));
         let message = format_commit_message(self.index, self.sequence);
         let arguments = [&["sql", &edit.sql, "--commit", &message], options].concat();
-        let response = self.clone.run_command(&arguments, COMMAND_TIMEOUT, None)?;
+        let response = self.run_command(&arguments)?;
         self.result.commit_messages.extend(response.outcome.is_success().then_some(message));
         Ok(response)
     }
@@ -121,15 +157,14 @@ impl<'a> Sandbox<'a> {
     }
 
     fn sync_commits(&mut self) -> Result<()> {
-        let response = self.clone.run_command(&["sync"], COMMAND_TIMEOUT, None)?;
+        let response = self.run_command(&["sync"])?;
         if !response.outcome.is_version_refusal() {
             ensure!(response.outcome.is_success(), "a sync failed: {:?}", response.outcome);
             self.add_sample(Measure::Sync, response.start);
             return Ok(());
         }
         (1..PENDING_COMMIT_COUNT).try_for_each(|_| self.commit_edit())?;
-        self.link.take_traffic();
-        let start_time = get_time();
+        let start_time = self.begin_step();
         self.migrate_and_sync()?;
         self.add_sample(Measure::Upgrade, start_time);
         self.refresh_version()
@@ -141,9 +176,9 @@ impl<'a> Sandbox<'a> {
         Ok(())
     }
 
-    fn migrate_and_sync(&self) -> Result<()> {
+    fn migrate_and_sync(&mut self) -> Result<()> {
         loop {
-            let response = self.clone.run_command(&["sync", "--migrate"], COMMAND_TIMEOUT, None)?;
+            let response = self.run_command(&["sync", "--migrate"])?;
             if response.outcome.is_success() {
                 return Ok(());
             }

@@ -19,7 +19,6 @@ use anabranch_store::MemoryStore;
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::agent::Agent;
 use self::partial_clone::PartialCloneFactory;
@@ -65,8 +64,7 @@ impl Simulation {
         let count = workload.simulator_count;
         ensure!(simulator_index < count, "--simulator-index must be below --simulators {count}");
         // While the remote stalls, each clone may hold a connection.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        crate::process::raise_descriptor_limit();
         let directory = work_directory.join("migrations");
         workload.profile.write_migrations(&directory)?;
         let factory = PartialCloneFactory::new(

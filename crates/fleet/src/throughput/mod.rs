@@ -1,5 +1,5 @@
 //! `fleet throughput`: acknowledged pushes a second, and the latency of ordinary pushes beside a
-//! bulk commit, late commits, an upgrade or the restart of a node.
+//! bulk commit, late commits, first clones, an upgrade or the restart of a node.
 //!
 //! Clients use the protocol library and push one prepared commit at a time. They never pull, so
 //! each commit is concurrent with those of all other clones, the worst case for the merge.
@@ -29,7 +29,7 @@ use crate::cluster::{Cluster, Node};
 use crate::dataset::Dataset;
 use crate::dataset::schema::FINAL_VERSION;
 use crate::driver::load::load_database;
-use crate::driver::{DirectoryOptions, Progress, join_thread};
+use crate::driver::{DirectoryOptions, Progress, join_thread, run_concurrently};
 use crate::files::evict_cached_pages;
 use crate::product::Product;
 use crate::rekey::usage::Usage;
@@ -66,7 +66,7 @@ pub struct ThroughputOptions {
     /// Start pushes on a schedule and time them from it [default: closed loop]
     #[arg(long = "rate", value_name = "PUSHES_PER_SECOND")]
     push_rate: Option<u64>,
-    /// Open a new connection with TLS for each push, as the command line does
+    /// Open a new connection for each push, as the command line does
     #[arg(long = "one-shot")]
     is_one_shot: bool,
     /// Stores that hold a long poll. Each push then also pulls what its store lacks
@@ -84,6 +84,9 @@ pub struct ThroughputOptions {
     /// After a third of the run, push one commit that inserts this many events
     #[arg(long = "bulk-rows", value_name = "N", requires = "push_rate", group = "event")]
     bulk_row_count: Option<u64>,
+    /// After a third of the run, download this many first clones at once
+    #[arg(long = "first-clones", value_name = "N", requires = "push_rate", group = "event")]
+    first_clone_count: Option<u32>,
     /// After a third of the run, upgrade the remote by one version. All later commits are late
     #[arg(long = "upgrade", requires = "push_rate", group = "event")]
     should_upgrade: bool,
@@ -141,7 +144,7 @@ pub fn measure_throughput(
     workload.validate()?;
     let (directories, progress) = (options.directories.create_directories()?, Progress::start());
     let (work_directory, dataset) = (directories.work.path(), workload.create_dataset());
-    let mut cluster = Cluster::create(product, &directories, 3, options.is_one_shot)?;
+    let mut cluster = Cluster::create(product, &directories, 3, true)?;
     for limit in &options.limits {
         let (key, value) = limit.split_once('=').context("--limit must be KEY=NUMBER")?;
         cluster.replace_setting(key, value.parse().with_context(|| format!("--limit {limit}"))?)?;
@@ -284,6 +287,13 @@ impl Benchmark<'_> {
         sleep_until(event_time)?;
         if let Some(push) = bulk_push {
             clients.run_schedule(vec![push], None, event_time)?;
+        } else if let Some(count) = self.options.first_clone_count {
+            let (client, url) = (&cluster.client, &cluster.database_url);
+            let create_clone = |index| {
+                let directory = self.migration_directory.with_file_name(format!("clone-{index}"));
+                move || client.create_clone(url, &directory, None).map(drop)
+            };
+            run_concurrently((0..count).map(create_clone))?;
         } else if self.options.should_upgrade {
             self.upgrade_remote(self.options.version..self.options.version + 1, true)?;
         } else if let Some(role) = self.options.restarted_role {

@@ -17,7 +17,7 @@ pub struct ThroughputReport {
     pub pushes_per_second: f64,
     pub ordinary_pushes: Distribution,
     pub late_pushes: Distribution,
-    /// The duration of the bulk push, the upgrade or the restart.
+    /// The duration of the bulk push, the first clones, the upgrade or the restart.
     pub event_seconds: Option<f64>,
     /// The ordinary pushes that overlap that event.
     pub pushes_during_event: Distribution,

@@ -10,9 +10,11 @@ use crate::base_view::BaseView;
 use crate::{BulkWrite, Result, RowDelta, RowWrite, WriteKind};
 
 impl BulkWrite {
-    /// Returns whether the key updates were too many to tell from the other writes.
+    /// Returns whether the key updates were too many to tell from the other writes, or have format version 2,
+    /// which does not list them.
     pub(crate) fn has_only_key_updates(&self) -> bool {
-        self.read_columns.contains(&ReadColumns::FORMER_KEY)
+        let marks = [ReadColumns::FORMER_KEY, ReadColumns::LEGACY_FORMER_KEY];
+        marks.iter().any(|mark| self.read_columns.contains(mark))
     }
 
     /// Returns whether a write to `key` is a part of a key update, as far as the format tells.
@@ -116,7 +118,8 @@ fn decode_pseudocolumns(
         RowDelta::Insert(_) if table.primary_key.iter().any(is_logged) => WriteKind::KeyUpdate,
         RowDelta::Insert(_) => WriteKind::Edit,
         _ if is_logged(&ReadColumns::FORMER_KEY) => WriteKind::FormerKey,
-        _ if is_logged(&ReadColumns::LEGACY_FORMER_KEY) => WriteKind::KeyUpdate,
+        RowDelta::Update(_) if is_logged(&ReadColumns::LEGACY_FORMER_KEY) => WriteKind::FormerKey,
+        RowDelta::Delete(_) if is_logged(&ReadColumns::LEGACY_FORMER_KEY) => WriteKind::KeyUpdate,
         RowDelta::Update(_) if is_logged(&ReadColumns::DELETED_PARENT) => WriteKind::Replacement,
         _ => WriteKind::Edit,
     };

@@ -1,7 +1,10 @@
-//! The conservative rule for the key updates of release 0.1.0, which recorded only the net change of each key.
+//! Finds the keys that a commit of format version 1 or 2 has passed to another row.
 //!
-//! If a row took the key of another one, that change is an update whose new values another write of the commit
-//! has removed. Such a commit may instead have exchanged cells, which nothing tells apart.
+//! Version 1, of release 0.1.0, records only the net change of each key. If a row took the key of another one, that
+//! change is an update whose new values another write of the commit has removed, or whose former values it has
+//! inserted. Such a commit may instead have copied cells, which nothing tells apart.
+//!
+//! Version 2 gives that update the kind [`WriteKind::KeyUpdate`].
 
 use std::collections::{HashSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -27,8 +30,8 @@ type ScannedWrite = ([u8; HASH_LENGTH], Option<Arc<RemovedCells>>);
 static SCANNED_WRITES: Mutex<VecDeque<ScannedWrite>> = Mutex::new(VecDeque::new());
 
 impl CommitContent {
-    /// If a write of release 0.1.0 may have given its key to another row, returns this content with such
-    /// updates, and the inserts and deletes of their tables, as parts of key updates.
+    /// If a write of format version 1 or 2 may have given its key to another row, returns this content with
+    /// the kinds that the present version gives to the parts of key updates.
     pub(crate) fn mark_legacy_key_updates(&self) -> Option<Self> {
         let mut marked = None;
         for (index, changeset) in self.changesets.iter().enumerate() {
@@ -47,11 +50,20 @@ impl CommitContent {
 }
 
 fn mark_writes(writes: &[RowWrite]) -> Option<Vec<RowWrite>> {
+    let is_reused_key = |write: &RowWrite| {
+        write.kind == WriteKind::KeyUpdate && matches!(write.delta, RowDelta::Update(_))
+    };
+    if writes.iter().any(is_reused_key) {
+        let mut marked = writes.to_vec();
+        let reused = marked.iter_mut().filter(|write| is_reused_key(write));
+        reused.for_each(|write| write.kind = WriteKind::FormerKey);
+        return Some(marked);
+    }
     if writes.len() < 2 || writes.iter().any(|write| write.kind != WriteKind::LegacyEdit) {
         return None;
     }
     let mut removed = RemovedCells::default();
-    writes.iter().for_each(|write| removed.add_cells(&write.delta));
+    writes.iter().for_each(|write| removed.add_cells(write));
     let mark_write = |write: &RowWrite| RowWrite { kind: removed.get_kind(write), ..write.clone() };
     let has_key_update = writes.iter().any(|it| removed.is_reusing_key(it));
     has_key_update.then(|| writes.iter().map(mark_write).collect())
@@ -104,8 +116,8 @@ impl BulkWrite {
         };
         let mut removed = RemovedCells::default();
         for write in list_writes() {
-            removed.add_cells(&write?.delta);
-            if removed.hashes.len() > MAX_REMOVED_CELL_COUNT {
+            removed.add_cells(&write?);
+            if removed.hashes.len() + removed.moved_hashes.len() > MAX_REMOVED_CELL_COUNT {
                 removed = RemovedCells { has_every_cell: true, ..RemovedCells::default() };
                 break;
             }
@@ -121,6 +133,8 @@ impl BulkWrite {
 struct RemovedCells {
     /// Of each encoded cell with its column. No schema is at hand, so those of a deleted row have none.
     hashes: HashSet<u64>,
+    /// Of the cells of each inserted row that a statement has read. A key update reads the row that it moves.
+    moved_hashes: HashSet<u64>,
     /// Whether they were too many, so that every value counts as removed.
     has_every_cell: bool,
 }
@@ -130,15 +144,15 @@ impl RemovedCells {
         BuildHasherDefault::<DefaultHasher>::default().hash_one((column, cell))
     }
 
-    fn add_cells(&mut self, delta: &RowDelta) {
-        match delta {
+    fn add_cells(&mut self, write: &RowWrite) {
+        let hash_row = |row| split_encoded_cells(row).map(|cell| Self::hash_cell(None, cell));
+        match &write.delta {
             RowDelta::Update(cells) => self.hashes.extend(
                 cells.iter().map(|it| Self::hash_cell(Some(it.column), &encode_cell(&it.before))),
             ),
-            RowDelta::Delete(row) => {
-                self.hashes.extend(split_encoded_cells(row).map(|cell| Self::hash_cell(None, cell)))
-            }
-            RowDelta::Insert(_) => {}
+            RowDelta::Delete(row) => self.hashes.extend(hash_row(row)),
+            RowDelta::Insert(_) if write.relative_columns.is_empty() => {}
+            RowDelta::Insert(row) => self.moved_hashes.extend(hash_row(row)),
         }
     }
 
@@ -146,13 +160,16 @@ impl RemovedCells {
     fn is_reusing_key(&self, write: &RowWrite) -> bool {
         let RowDelta::Update(cells) = &write.delta else { return false };
         let assigned = cells.iter().filter(|cell| !write.relative_columns.contains(&cell.column));
-        let moved = assigned.filter(|cell| {
+        let departed = assigned.clone().filter(|cell| {
+            self.moved_hashes.contains(&Self::hash_cell(None, &encode_cell(&cell.before)))
+        });
+        let arrived = assigned.filter(|cell| {
             let (value, mut columns) =
                 (encode_cell(&cell.after), [Some(cell.column), None].into_iter());
             self.has_every_cell
                 || columns.any(|column| self.hashes.contains(&Self::hash_cell(column, &value)))
         });
-        2 * moved.count() >= cells.len()
+        2 * arrived.count().max(departed.count()) >= cells.len()
     }
 
     /// Returns the kind of `write`, given that some write of its table is reusing a key.

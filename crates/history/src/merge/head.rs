@@ -84,6 +84,10 @@ impl HeadMerger<'_> {
         let start = prepared_head.unwrap_or_else(|| current.clone());
 
         let row_count = work.values().map(|work| work.keys.len()).sum();
+        for (&table_id, work) in work.iter().filter(|_| row_count < PARALLEL_ROW_COUNT) {
+            let (rows, keys) = (current.get_rows_tree(table_id), work.keys.iter());
+            rows.get_canonical_layer().start_key_reads(nodes, keys.map(|(key, _)| &key.0))?;
+        }
         let is_unbounded = rebased.is_unbounded;
         let merge_table = |&(&table_id, work): &(&TableId, &TableWork)| -> Result<_> {
             let base =

@@ -4,7 +4,8 @@
 //! and the log has no relocation of the row. It is also so if the write has no origins, because its
 //! author's branch had retired that version. Two outcomes would then be silent: a delete that finds
 //! no row, and a write that finds another row under its key. The first is a conflict unless the log
-//! shows that the row was removed. The second is one if a cell that may decide the key has changed.
+//! shows that the row was removed. The second is one if a cell that may decide the key has changed, or if
+//! an undeliverable commit has put the author's row under that key.
 
 use anabranch_table::{ColumnId, RowId, SchemaVersion};
 
@@ -65,12 +66,14 @@ struct Differences {
     writes: Vec<WriteSummary>,
     /// Whether the branch lacks the row because of them.
     is_removed: bool,
+    /// Whether an undeliverable commit may have put the author's row under the key.
+    is_replaced: bool,
 }
 
 impl Differences {
     fn is_writing(&self, inputs: &KeyInputs) -> bool {
         self.writes.iter().any(|write| match (write, inputs) {
-            (_, None) | (WriteSummary::KeyChange, _) => true,
+            (_, None) => true,
             (WriteSummary::Update(columns), Some(all)) => columns.iter().any(|it| all.contains(it)),
             (_, Some(all)) => !all.is_empty(),
         })
@@ -135,6 +138,7 @@ impl Trace<'_> {
                 source_inputs = pair.map(|(newer, own)| [newer, own].concat());
             }
             if (is_untraced && (is_absent || self.may_follow_other_row(version, row, source)?))
+                || differences.is_replaced
                 || differences.is_writing(&source_inputs)
                 || (self.may_have_moved(previous, source, &source_inputs, is_absent)?
                     && !self.rows.is_independent_row(self.head, previous, source)?)
@@ -220,6 +224,7 @@ impl Trace<'_> {
             let seen = omitted.into_iter().filter(|(graft, _)| stamp.descends_from(graft));
             writes.extend(seen.flat_map(|(_, summaries)| summaries));
         }
+        let is_replaced = writes.iter().any(|write| !matches!(write, WriteSummary::Update(_)));
         let (mut unseen, mut amended) =
             self.rows.get_writes().list_live(version, table, &row.key, prefix, |_| true)?;
         unseen.retain(|write| !stamp.includes(&write.stamp));
@@ -233,6 +238,6 @@ impl Trace<'_> {
         };
         writes.extend(unseen.iter().map(|it| WriteSummary::from_delta(&it.write.delta)));
         writes.extend(amended.iter().filter_map(|it| Some(WriteSummary::Update(vec![it.column?]))));
-        Ok(Differences { writes, is_removed })
+        Ok(Differences { writes, is_removed, is_replaced })
     }
 }

@@ -238,3 +238,32 @@ fn preparation_survives_late_and_bulk_commits_only_to_unrelated_tables() {
         }
     }
 }
+
+/// An open bug, which bounds the leader's rate of late commits. See `journal/decisions/late-waves.md`.
+#[test]
+#[should_panic(expected = "the catch-up repeats work of the late commits")]
+fn catch_up_of_a_preparation_costs_only_the_commits_that_have_passed_it() {
+    let old = create_database();
+    let new = old.migrate("ALTER TABLE issues ADD COLUMN size INTEGER DEFAULT 0");
+    let current = new.execute("UPDATE projects SET name = 'new' WHERE id = 0");
+    let [small, large] = [1, 100].map(|push_count| {
+        let mut pushes = Vec::from_iter((1..=push_count).map(|index| Push {
+            commits: vec![
+                old.commit(&format!("UPDATE issues SET title = '' WHERE id = {index} * 60")),
+            ],
+            ..Push::default()
+        }));
+        let start = (&new.branch, &new.build_write_index());
+        pushes[0].prepared = new.history.prepare_pushes(start, &pushes, None, 0).into_ready();
+        let budget = Arc::new(WorkBudget::new(u64::MAX));
+        let history = new.history.with_nodes(&new.history.get_nodes().with_budget(&budget));
+        let state = (&current.branch, &current.build_write_index());
+        assert!(pushes[0].prepared.is_some());
+        assert_eq!(history.merge_prepared_pushes(state, &pushes, None, 0).entries.len(), 1);
+        budget.get_work()
+    });
+    assert!(
+        large < 2 * small,
+        "the catch-up repeats work of the late commits: {small} and {large}"
+    );
+}

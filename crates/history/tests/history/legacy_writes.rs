@@ -2,20 +2,21 @@
 
 use anabranch_base::Record;
 use anabranch_history::{
-    Commit, CommitContent, ConflictKind, Push, PushResult, TableWrites, WriteKind,
+    Commit, CommitContent, ConflictKind, Push, PushResult, RowDelta, TableWrites, WriteKind,
 };
 
 use crate::fixture::Database;
 
 fn create_commit(database: &Database, sql: &str, kind: WriteKind, nonce: u64) -> Commit {
     let mut content = CommitContent { nonce, ..CommitContent::clone(&database.commit(sql)) };
+    // Release 0.1.0 also recorded the key columns that a statement read.
+    let rows = database.history.get_head(&database.branch).unwrap();
+    let primary_key = &rows.schema.tables.values().next().unwrap().primary_key;
     let writes = match &mut content.changesets[0].tables[0].1 {
         TableWrites::Rows(writes) => writes,
         TableWrites::Bulk(write) => {
             (write.is_legacy, write.metadata) = (true, None);
-            // Release 0.1.0 also recorded the key columns that a statement read.
-            let rows = database.history.get_head(&database.branch).unwrap();
-            write.read_columns.extend(&rows.schema.tables.values().next().unwrap().primary_key);
+            write.read_columns.extend(primary_key);
             return Commit::new(content);
         }
     };
@@ -26,6 +27,9 @@ fn create_commit(database: &Database, sql: &str, kind: WriteKind, nonce: u64) ->
                 |column: &_| write.delta.list_amendable_parts().contains(&Some(*column));
             write.relative_columns =
                 write.relative_columns.iter().copied().filter(is_written).collect();
+            if matches!(write.delta, RowDelta::Insert(_)) && write.original_key.is_some() {
+                write.relative_columns.extend(primary_key);
+            }
             (write.original_key, write.metadata) = (None, None);
         }
     }
@@ -116,7 +120,9 @@ fn key_update_of_the_first_release_conflicts_with_a_write_to_a_reused_key() {
         ("UPDATE users SET id = id + 1", true),
         ("UPDATE users SET id = 11 - id, n = 7", true),
         ("DELETE FROM users WHERE id = 6; UPDATE users SET id = 6", true),
+        ("UPDATE users SET id = 7 WHERE id = 6; INSERT INTO users VALUES (6, 'Cy', 3, NULL)", true),
         ("UPDATE users SET n = n + 1", false),
+        ("UPDATE users SET n = 5 WHERE id = 6; INSERT INTO users VALUES (7, 'Cy', 3, NULL)", false),
         ("UPDATE users SET name = upper(name)", false),
         ("DELETE FROM users WHERE id = 5; UPDATE users SET name = 'Bo'", false),
     ] {

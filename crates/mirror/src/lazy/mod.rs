@@ -5,6 +5,7 @@
 //! [`FailureLog`] lets the caller fail an operation whose code has discarded the error of a fetch.
 
 mod failures;
+mod overflow;
 mod roots;
 mod runs;
 mod source;

@@ -13,6 +13,7 @@ use anabranch_tree::PathQuery;
 use parking_lot::Mutex;
 
 use super::FailureLog;
+use super::overflow::OverflowBuffer;
 use super::trace::RecentChunks;
 
 /// Returns the client of the clone's remote.
@@ -25,6 +26,7 @@ pub type ReplyFilter = Arc<dyn Fn(&mut Vec<Chunk>, bool) -> Result<(), RemoteErr
 /// What all views of one handle to a lazy clone share.
 pub struct LazySource {
     cache: ChunkCache,
+    overflow: Mutex<OverflowBuffer>,
     filter: Option<ReplyFilter>,
     failures: FailureLog,
     /// Has a further owner for each [`RebuildPermit`].
@@ -47,7 +49,18 @@ impl LazySource {
     pub fn new(cache: ChunkCache, filter: Option<ReplyFilter>) -> Self {
         let (failures, permits, connector, roots, upgraded_root, recent_chunks) =
             Default::default();
-        Self { cache, filter, failures, permits, connector, roots, upgraded_root, recent_chunks }
+        let overflow = Mutex::default();
+        Self {
+            cache,
+            overflow,
+            filter,
+            failures,
+            permits,
+            connector,
+            roots,
+            upgraded_root,
+            recent_chunks,
+        }
     }
 
     /// Sets the remote of later fetches.
@@ -97,8 +110,18 @@ impl LazySource {
         chunks
     }
 
+    /// Returns a chunk that was fetched earlier.
+    pub(super) fn find_chunk(&self, hash: &ChunkHash) -> Option<Chunk> {
+        let unstored = self.overflow.lock().find_chunk(hash);
+        unstored.or_else(|| self.cache.find_chunk(hash))
+    }
+
     fn cache_chunks(&self, chunks: &[Chunk]) {
         self.cache.put_chunks(chunks);
+        let mut ends = chunks.first().into_iter().chain(chunks.last());
+        if ends.any(|chunk| self.cache.find_chunk(&chunk.hash()).is_none()) {
+            self.overflow.lock().add_chunks(chunks);
+        }
         self.recent_chunks.lock().add_chunks(chunks);
     }
 
@@ -179,6 +202,8 @@ fn convert_error(error: RemoteError) -> StoreError {
     let code = match error.get_code() {
         code
         @ (ErrorCode::RootExpired | ErrorCode::Unauthorized | ErrorCode::UnsupportedFormat) => code,
+        // The database or the branch is deleted, so repeating the fetch cannot help.
+        ErrorCode::NotFound | ErrorCode::HistoryMismatch => ErrorCode::RootExpired,
         // Callers take any other class for a statement about the clone's own data or its history.
         _ => ErrorCode::NotCached,
     };

@@ -42,7 +42,7 @@ impl ChunkStore for FetchingStore {
 
     /// Never uses the network.
     fn find_chunk(&self, hash: &ChunkHash) -> Option<Chunk> {
-        self.own.find_chunk(hash).or_else(|| self.source.get_cache().find_chunk(hash))
+        self.own.find_chunk(hash).or_else(|| self.source.find_chunk(hash))
     }
 
     /// Consults only the clone's own store, because the cache can evict the chunk.

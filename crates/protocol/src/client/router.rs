@@ -23,7 +23,8 @@ const OVERLOAD_DURATION: Duration = Duration::from_secs(5);
 const MAX_UNSPREAD_NODE_COUNT: usize = 3;
 /// How often the node for background requests is chosen again.
 const ROLE_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
-/// For this long after a failure, a node is the last choice for background requests.
+/// For this long after a failure, a node is a later choice for background requests. It comes after the
+/// leader only if it did not answer: a short stall fails the requests of all its clients at once.
 const FAILED_NODE_DELAY: Duration = Duration::from_secs(30);
 
 /// The nodes that can answer a request.
@@ -58,11 +59,14 @@ pub(super) struct Router {
     reader_index: Option<usize>,
     /// The same for background requests.
     background_index: Option<usize>,
+    /// The indexes of all nodes, the best for background requests first. Empty until the roles are known.
+    background_order: Vec<usize>,
     role_refresh_time: Option<Instant>,
     /// Orders equally suitable nodes, differently for each client.
     node_order: RandomState,
     /// The time of the last failure of each listed node.
     failure_times: Vec<Option<Instant>>,
+    connection_failure_times: Vec<Option<Instant>>,
     leader: Option<String>,
     /// Each silent node, with the time until which it is avoided.
     silent_nodes: Vec<(String, Instant)>,
@@ -82,9 +86,11 @@ impl Router {
             reader_index: reader_index.filter(|_| addresses.len() > MAX_UNSPREAD_NODE_COUNT),
             current_index: leader_index.unwrap_or_else(|| rand::random_range(0..addresses.len())),
             background_index: None,
+            background_order: Vec::new(),
             role_refresh_time: None,
             node_order: RandomState::new(),
             failure_times: vec![None; addresses.len()],
+            connection_failure_times: vec![None; addresses.len()],
             leader,
             silent_nodes: Vec::new(),
             unreachable_leader: None,
@@ -95,6 +101,13 @@ impl Router {
 
     pub fn get_leader(&self) -> Option<String> {
         self.leader.clone()
+    }
+
+    /// Takes the listed `address` for the leader, unless this router knows one or has failed to reach one.
+    pub fn adopt_leader(&mut self, address: &str) {
+        if self.leader.is_none() && self.unreachable_leader.is_none() {
+            self.leader = self.find_index(address).map(|_| address.to_owned());
+        }
     }
 
     pub fn get_relay(&self) -> Option<Relay> {
@@ -166,11 +179,16 @@ impl Router {
                 // The URL may name a node by another address than its peers do.
                 Some(_) | None => 1,
             };
-            let has_failed =
-                self.failure_times[index].is_some_and(|time| time.elapsed() < FAILED_NODE_DELAY);
-            (has_failed, role_rank, self.node_order.hash_one(index))
+            let [is_unreachable, has_failed] =
+                [&self.connection_failure_times, &self.failure_times].map(|times| {
+                    times[index].is_some_and(|time| time.elapsed() < FAILED_NODE_DELAY)
+                });
+            let is_leader = matches!(role, Some((_, NodeRole::Leader)));
+            (is_unreachable, is_leader, has_failed, role_rank, self.node_order.hash_one(index))
         };
-        self.background_index = (0..self.addresses.len()).min_by_key(get_rank);
+        let mut order = Vec::from_iter(0..self.addresses.len());
+        order.sort_by_cached_key(get_rank);
+        (self.background_index, self.background_order) = (order.first().copied(), order);
     }
 
     pub fn record_success(&mut self, address: &str, target: Target) {
@@ -224,6 +242,9 @@ impl Router {
             self.unreachable_leader.take_if(|(known, _)| known != address);
             self.unreachable_leader.get_or_insert((address.to_owned(), failure_time));
         }
+        if let Some(index) = self.find_index(address) {
+            self.connection_failure_times[index] = Some(Instant::now());
+        }
         self.record_failure(address, is_silent);
     }
 
@@ -231,8 +252,13 @@ impl Router {
         self.leave_node(address);
         if let Some(index) = self.find_index(address) {
             self.failure_times[index] = Some(Instant::now());
-            for selected in self.reader_index.iter_mut().chain(&mut self.background_index) {
-                *selected = (*selected + usize::from(*selected == index)) % self.addresses.len();
+            if self.reader_index == Some(index) {
+                self.select_next_reader();
+            }
+            if self.background_index == Some(index) {
+                let mut order = self.background_order.iter().copied().cycle();
+                self.background_index =
+                    order.by_ref().find(|&it| it == index).and_then(|_| order.next());
             }
         }
         if is_silent {
@@ -331,6 +357,30 @@ mod tests {
         assert_eq!(list_choices([Leader, Follower, Follower], ""), ["b:1", "c:1"]);
         assert_eq!(list_choices([Leader, Follower, Learner], ""), ["c:1"]);
         assert_eq!(list_choices([Leader, Follower, Learner], "c:1"), ["b:1"]);
+    }
+
+    #[test]
+    fn background_requests_reach_the_leader_only_while_no_follower_answers() {
+        use NodeRole::{Follower, Leader};
+        for _ in 0..20 {
+            let mut router = create_router("a:1");
+            let roles = [Leader, Follower, Follower];
+            let members = Vec::from_iter(router.addresses.iter().cloned().zip(roles));
+            router.record_roles(&members);
+            let mut fail_request = || {
+                let address = router.select_node(Target::Background);
+                router.record_failure(&address, false);
+                address
+            };
+            let addresses = [fail_request(), fail_request()];
+            assert!(addresses[0] != addresses[1] && !addresses.contains(&"a:1".into()));
+            assert_eq!(router.select_node(Target::Background), "a:1");
+            router.record_roles(&members);
+            assert_ne!(router.select_node(Target::Background), "a:1");
+            addresses.iter().for_each(|address| router.record_connection_failure(address, false));
+            router.record_roles(&members);
+            assert_eq!(router.select_node(Target::Background), "a:1");
+        }
     }
 
     #[test]

@@ -59,7 +59,9 @@ impl RemoteClient {
         let trees = request.commits.iter().flat_map(|commit| commit.list_trees());
         let roots = trees.filter_map(|tree| tree.root_hash()).collect();
         let request = Request::Sync(self.create_path(branch)?, Box::new(request));
-        self.call_with_chunks(&request, target, source, roots)
+        let response = self.call_with_chunks::<SyncReply>(&request, target, source, roots)?;
+        response.reply.leader_address.iter().for_each(|it| self.router.lock().adopt_leader(it));
+        Ok(response)
     }
 
     /// Returns one page of entries: a non-empty prefix of `indexes`, unless `indexes` is empty.

@@ -202,6 +202,8 @@ pub struct SyncReply {
     /// The commits that a [`SyncRequest::policy`] has added, in this request or an earlier one, for the
     /// accepted commits of a request with a policy and for [`SyncRequest::unreported_commits`].
     pub resolutions: Vec<Commit>,
+    /// With a root, the leader that the node knows. It saves a new clone's first push a second connection.
+    pub leader_address: Option<String>,
 }
 
 /// What the remote did with a push.

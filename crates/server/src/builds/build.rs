@@ -17,6 +17,10 @@ use crate::error::ServerError;
 pub(crate) struct Build {
     pub(super) directory: PathBuf,
     pub start_time: Instant,
+    /// The last time at which this node or a quorum was known to lack the result.
+    unready_time: Mutex<Instant>,
+    /// Set while a saved result is scrubbed. Clearing it ends that scrub.
+    pub is_only_copy: AtomicBool,
     pub(super) is_cancelled: Arc<AtomicBool>,
     status: Mutex<BuildStatus>,
     changed: Condvar,
@@ -55,7 +59,28 @@ impl Build {
     pub(super) fn new(directory: PathBuf) -> Self {
         let (is_cancelled, status, changed, stores, store_wait) = Default::default();
         let start_time = Instant::now();
-        Self { directory, start_time, is_cancelled, status, changed, stores, store_wait }
+        let (unready_time, is_only_copy) = (start_time.into(), false.into());
+        Self {
+            directory,
+            start_time,
+            unready_time,
+            is_only_copy,
+            is_cancelled,
+            status,
+            changed,
+            stores,
+            store_wait,
+        }
+    }
+
+    pub fn record_unready_quorum(&self) {
+        *self.unready_time.lock() = Instant::now();
+    }
+
+    /// Returns when a node that takes half as long again as a quorum has the result.
+    pub fn get_straggler_time(&self) -> Instant {
+        let time = *self.unready_time.lock();
+        time + (time - self.start_time) / 2
     }
 
     pub fn get_progress(&self) -> UpgradeProgress {

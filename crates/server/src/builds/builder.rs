@@ -15,8 +15,10 @@ use anabranch_store::{ChunkStore, FileSystem, IoResultExt, OsFileSystem, StateFi
 use anabranch_tree::{BulkContext, LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
+use super::Builds;
 use super::build::{Build, BuildStatus, describe_failure};
 use crate::error::{Result, ServerError, is_damage};
+use crate::metrics::Metrics;
 use crate::state::PendingUpgrade;
 use crate::state_store::StateStore;
 use crate::storage::{Storage, scrub_chunks};
@@ -55,6 +57,7 @@ impl VisitTrees for Milestone {
 pub(super) struct Builder {
     storage: Arc<Storage>,
     states: Arc<StateStore>,
+    metrics: Arc<Metrics>,
     build: Arc<Build>,
     path: BranchPath,
     upgrade: PendingUpgrade,
@@ -66,8 +69,7 @@ pub(super) struct Builder {
 
 impl Builder {
     pub fn new(
-        storage: &Arc<Storage>,
-        states: &Arc<StateStore>,
+        Builds { storage, states, metrics, .. }: &Builds,
         build: &Arc<Build>,
         path: &BranchPath,
         upgrade: &PendingUpgrade,
@@ -95,6 +97,7 @@ impl Builder {
         Self {
             storage: Arc::clone(storage),
             states: Arc::clone(states),
+            metrics: Arc::clone(metrics),
             build: Arc::clone(build),
             path: path.clone(),
             upgrade: upgrade.clone(),
@@ -195,13 +198,17 @@ impl Builder {
             }
             None => self.start_migration(plan)?,
         };
+        let mut previous_duration = Duration::MAX;
         for _ in 0..if plan.needs_recomputation() { 1 } else { MAX_CATCH_UP_COUNT } {
             let start_time = Instant::now();
             run = self.propagate(plan, &run)?;
-            if start_time.elapsed() < FOLLOW_INTERVAL {
+            let duration = start_time.elapsed();
+            if duration < FOLLOW_INTERVAL || duration >= previous_duration {
                 break;
             }
+            previous_duration = duration;
         }
+        self.build.record_unready_quorum();
         let (version, duration) = (plan.schema().version.0, self.build.start_time.elapsed());
         tracing::info!(branch = %self.path, version, ?duration, "built a schema version");
         Ok(run)
@@ -224,7 +231,10 @@ impl Builder {
     }
 
     fn follow_head(&mut self, plan: &Plan, run: &MigrationRun) -> Result<MigrationRun> {
-        let run = self.propagate(plan, run)?;
+        // The leader's rounds have done the work already.
+        let staged = self.states.find_staged(self.upgrade.id).map(|staged| staged.run);
+        let staged = staged.filter(|run| plan.is_current(run));
+        let run = staged.map_or_else(|| self.propagate(plan, run), Ok)?;
         if self.save_time.elapsed() > SAVE_INTERVAL {
             self.save_milestone(&Milestone::Built(run.clone()))?;
         }
@@ -233,19 +243,29 @@ impl Builder {
 
     fn propagate(&self, plan: &Plan, run: &MigrationRun) -> Result<MigrationRun> {
         let head = self.storage.history.get_head(&self.get_branch()?)?;
-        Ok(plan.propagate(&self.bulk, run, &head)?)
+        let start_time = Instant::now();
+        let run = plan.propagate(&self.bulk, run, &head)?;
+        self.metrics.propagation_duration.record(start_time.elapsed());
+        Ok(run)
     }
 
     /// Returns `None` after unrepairable damage too, because the work can be done again. No scrub
-    /// reads a result before the switch, after which it can no longer be recomputed.
+    /// reads a result before the switch, after which it can no longer be recomputed. This one ends early
+    /// if another voter has the result, because that can then repair it.
     fn load_milestone(&self) -> Option<Milestone> {
         let path = self.build.directory.join(STATE_FILE_NAME);
         let state = StateFile::open(Arc::new(OsFileSystem), &path).ok()?.read().ok()?;
         let storage = &self.storage;
         let chunk = storage.get_disk().find_chunk(state.references.first()?)?;
-        let is_needed = || !self.build.is_cancelled.load(Ordering::Relaxed);
+        self.build.is_only_copy.store(true, Ordering::Relaxed);
+        let is_needed = || {
+            !self.build.is_cancelled.load(Ordering::Relaxed)
+                && self.build.is_only_copy.load(Ordering::Relaxed)
+        };
         let pace = |_| if is_needed() { Ok(()) } else { Err(StoreError::Cancelled) };
-        match scrub_chunks(storage, &state.references, self.bulk.get_thread_count(), &pace) {
+        let result = scrub_chunks(storage, &state.references, self.bulk.get_thread_count(), &pace);
+        self.build.is_only_copy.store(false, Ordering::Relaxed);
+        match result {
             Ok(lost_chunks) if !lost_chunks.is_empty() => {
                 tracing::warn!(branch = %self.path, "discarded a damaged migration result");
                 self.build.discard_result();

@@ -23,6 +23,7 @@ pub(crate) use self::build::{Build, describe_failure};
 use self::builder::Builder;
 pub(crate) use self::stores::StoreCounts;
 use crate::error::{Result, ServerError};
+use crate::metrics::Metrics;
 use crate::state::{PendingUpgrade, State, UpgradeId};
 use crate::state_store::StateStore;
 use crate::storage::Storage;
@@ -34,6 +35,7 @@ const RUN_TIMEOUT: Duration = Duration::from_millis(250);
 pub(crate) struct Builds {
     storage: Arc<Storage>,
     states: Arc<StateStore>,
+    metrics: Arc<Metrics>,
     stop_signal: StopSignal,
     /// Holds one directory for each upgrade. It outlives the upgrade until the next checkpoint, so
     /// that replaying the switch after a restart does not run the migration again.
@@ -46,11 +48,12 @@ impl Builds {
     pub fn new(
         storage: Arc<Storage>,
         states: Arc<StateStore>,
+        metrics: Arc<Metrics>,
         stop_signal: StopSignal,
         directory: PathBuf,
     ) -> Self {
         let (builds, threads) = Default::default();
-        Self { storage, states, stop_signal, directory, builds, threads }
+        Self { storage, states, metrics, stop_signal, directory, builds, threads }
     }
 
     pub fn find_build(&self, id: UpgradeId) -> Option<Arc<Build>> {
@@ -89,6 +92,10 @@ impl Builds {
     /// Returns the error of a build that this node's disk keeps from finishing.
     pub fn find_disk_error(&self) -> Option<String> {
         self.builds.lock().values().find_map(|build| build.get_status().disk_error)
+    }
+
+    pub fn has_unfinished_build(&self) -> bool {
+        self.builds.lock().values().any(|build| !build.is_durable())
     }
 
     pub fn list_runs(&self) -> Vec<MigrationRun> {
@@ -150,7 +157,7 @@ impl Builds {
         // This code is not transient, so the node suspends this database and serves the others.
         let message = format!(
             "the result of the upgrade at log entry {} was not stored, and this release cannot \
-             compute it again; see \"Upgrades\" in docs/operations.md",
+             compute it again; see docs/upgrading.md",
             entry.get_index()
         );
         Err(ServerError::refuse(ErrorCode::SchemaVersion, message))
@@ -164,7 +171,7 @@ impl Builds {
             let build = previous.remove(&upgrade.id).unwrap_or_else(|| {
                 let directory = self.directory.join(format_directory_name(upgrade.id));
                 let build = Arc::new(Build::new(directory));
-                let builder = Builder::new(&self.storage, &self.states, &build, path, upgrade);
+                let builder = Builder::new(self, &build, path, upgrade);
                 let mut threads = self.threads.lock();
                 threads.retain(|thread| !thread.is_finished());
                 threads.push(std::thread::spawn(|| builder.run_until_cancelled()));

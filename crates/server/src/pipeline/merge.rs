@@ -1,7 +1,7 @@
 //! Merges the pushes of a round, in one batch for each branch.
 //!
-//! Every merge has a budget of work. A batch that exceeds it, or that needs a chunk outside the page
-//! cache, is discarded, and its pushes return to `crate::push`. See `journal/merge-budget.md`.
+//! Every merge has a budget of work. A batch that exceeds it, or that needs more than a few chunks outside
+//! the page cache, is discarded, and its pushes return to `crate::push`. See `journal/decisions/merge-budget.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +27,10 @@ const POOLED_PUSH_COUNT: usize = 8;
 /// The budget of a batch, and what each of its pushes adds. A push of three rows counts about 320.
 const BATCH_WORK: u64 = 1 << 10;
 const PUSH_WORK: u64 = 1 << 10;
+/// A batch may read the disk once for this many pushes, which costs less than merging them again.
+const PUSHES_PER_DISK_READ: u64 = 16;
+/// What a batch of rehearsed pushes may read besides: their edits together can reach a further node.
+const REHEARSED_DISK_READ_COUNT: u64 = 4;
 /// The budget for bringing a preparation up to the head, and for the commits of scripts.
 const PREPARED_WORK: u64 = 48 << 10;
 
@@ -75,9 +79,11 @@ impl PushMerger {
         {
             pushes[0].prepared = Some(*prepared);
         }
+        let disk_read_count = pushes.len() as u64 / PUSHES_PER_DISK_READ
+            + if rehearsed_work > 0 { REHEARSED_DISK_READ_COUNT } else { 0 };
         let mut merge = |pushes: &[Push]| {
             let work = BATCH_WORK + PUSH_WORK * pushes.len() as u64 + rehearsed_work;
-            let budget = WorkBudget::new(work).without_disk_reads();
+            let budget = WorkBudget::new(work).with_disk_reads(disk_read_count);
             catch_panic(|| self.merge_into_log(round, path, pushes, budget))
         };
         // After a panic, merging each push alone confines the failure to the one that causes it.
@@ -161,6 +167,7 @@ impl PushMerger {
         let outcome = self.run_merge(&history, log, pushes, round.find_staged(path));
         let attachment = create_attachment(&history, pushes, &outcome);
         self.metrics.merge_work.add(budget.get_work());
+        self.metrics.merge_disk_reads.add(budget.get_disk_read_count());
         if budget.is_exceeded() {
             return Ok(None);
         }

@@ -4,6 +4,7 @@
 //! own thread. Waking a thread of an idle virtual machine takes longer than a merge.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_base::Record;
 use anabranch_consensus::Leadership;
@@ -91,6 +92,7 @@ impl RoundRunner {
         jobs: Vec<Job>,
         permit: OwnedSemaphorePermit,
     ) {
+        let start_time = Instant::now();
         let (history, (state, staged)) = (&self.storage.history, head.copy_head());
         let (commands, completions) = Default::default();
         let mut round = Round { history, state, staged, commands, completions };
@@ -115,6 +117,7 @@ impl RoundRunner {
             round.completions.insert(0, Box::new(|_| drop(permit)));
             self.propose_round(node, leadership, head, round);
         }
+        self.merger.metrics.round_duration.record(start_time.elapsed());
     }
 
     fn propose_round(
@@ -145,8 +148,10 @@ impl RoundRunner {
         let (proposal_id, state) = (proposal.id, Arc::new(state));
         head.add_proposal(ProposedState { proposal_id, state, is_small_change }, staged);
         let commit = node.propose(leadership, payload.into(), has_dependencies);
+        let (metrics, start_time) = (Arc::clone(&self.merger.metrics), Instant::now());
         self.runtime.spawn(async move {
             let result = commit.await;
+            metrics.commit_duration.record(start_time.elapsed());
             complete_jobs(
                 result.map(drop).map_err(|error| Failure::OutcomeUnknown(error.to_string())),
             );

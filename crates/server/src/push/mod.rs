@@ -1,15 +1,16 @@
 //! Decides when and on which path a push enters the pipeline.
 //!
 //! An ordinary push enters at once, and a large one first waits for checkpoints (`throttle`). If the
-//! pipeline defers a push, another thread merges it once (`rehearsal`), which loads its chunks and
-//! measures its work. A cheap push then returns to the pipeline. An expensive one waits in a queue of
-//! its branch (`queues`) for a `preparation`, as does every late one.
+//! pipeline defers a push, or many recent ones have needed the disk, another thread merges it once
+//! (`rehearsal`), which loads its chunks and measures its work. A cheap push then goes to the pipeline.
+//! An expensive one waits in a queue of its branch (`queues`) for a `preparation`, as does every late one.
 //!
 //! The lock order is a log's `preparation_locks`, then its `switch_lock`.
 
 mod preparation;
 mod queues;
 mod rehearsal;
+mod share;
 mod throttle;
 
 use std::ops::ControlFlow;
@@ -32,6 +33,8 @@ use crate::state::{BranchLog, State};
 const MAX_PIPELINE_ROW_COUNT: usize = 64;
 /// A push that the pipeline defers after this many rehearsals is prepared.
 const MAX_REHEARSAL_COUNT: usize = 2;
+/// From this share of cold pushes on, most batches of a busy leader would be deferred.
+const HIGH_COLD_FRACTION: f64 = 0.125;
 
 pub(crate) struct PushScheduler {
     preparer: Arc<Preparer>,
@@ -66,9 +69,16 @@ impl PushScheduler {
             return Ok(PushStatus::VersionMismatch);
         }
         let is_late = request.push.is_late(&log.branch);
-        let outcome = match is_late || request.push.count_rows() > MAX_PIPELINE_ROW_COUNT {
-            true => PushOutcome::Deferred(request.into(), permit),
-            false => self.merge_in_pipeline(log, request, permit).await?,
+        let outcome = if request.push.count_rows() > MAX_PIPELINE_ROW_COUNT {
+            PushOutcome::Deferred(request.into(), permit)
+        } else if !is_late {
+            self.merge_in_pipeline(log, request, permit).await?
+        } else if self.are_pushes_cold() {
+            // A preparation would make most of these reads one after the other, while its queue waits.
+            let request = self.preparer.run_rehearsal(request, |_, request, _| Ok(request)).await?;
+            PushOutcome::Deferred(request.into(), permit)
+        } else {
+            PushOutcome::Deferred(request.into(), permit)
         };
         match outcome {
             PushOutcome::Decided(status) => Ok(status),
@@ -76,6 +86,10 @@ impl PushScheduler {
                 self.queues.process_push(*request, &log.branch, permit).await
             }
         }
+    }
+
+    fn are_pushes_cold(&self) -> bool {
+        self.preparer.cold_pushes.get_fraction() >= HIGH_COLD_FRACTION
     }
 
     /// Returns the push if it needs a preparation.
@@ -87,8 +101,15 @@ impl PushScheduler {
     ) -> Result<PushOutcome> {
         let _paced = self.pacer.admit_push(Instant::now())?;
         let _switch_lock = log.switch_lock.read().await;
-        let pending = self.preparer.pipeline.start_push(request, None, permit)?;
-        let mut outcome = pending.wait_for_result().await?;
+        let Preparer { pipeline, cold_pushes, .. } = &*self.preparer;
+        let mut outcome = if self.are_pushes_cold() {
+            PushOutcome::Deferred(request.into(), permit)
+        } else {
+            let outcome = pipeline.start_push(request, None, permit)?.wait_for_result().await?;
+            // The rehearsal may not notice, because the kernel starts a read that it refuses to wait for.
+            cold_pushes.record_push(matches!(outcome, PushOutcome::Deferred(..)));
+            outcome
+        };
         for _ in 0..MAX_REHEARSAL_COUNT {
             let PushOutcome::Deferred(request, permit) = outcome else { break };
             outcome = match self.preparer.rehearse_push(*request, permit).await? {

@@ -18,6 +18,7 @@ use anabranch_tree::{Tree, WorkBudget};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::queues::MAX_GROUP_COMMIT_COUNT;
+use super::share::PushShare;
 use crate::backlog::CheckpointBacklog;
 use crate::clock::get_wall_time;
 use crate::cluster_handle::ClusterHandle;
@@ -31,7 +32,9 @@ use crate::state_store::StateStore;
 use crate::storage::Storage;
 use crate::task::run_blocking;
 
-/// The most merges with a budget that run at once. They mostly wait for the disk.
+/// The most rehearsals that run at once. They mostly wait for the disk.
+const MAX_CONCURRENT_REHEARSAL_COUNT: usize = 64;
+/// The most preparations with a budget that run at once.
 const MAX_SHORT_COUNT: usize = 32;
 /// The most merges without a budget that run at once.
 const MAX_LONG_COUNT: usize = 4;
@@ -90,13 +93,18 @@ enum GroupOutcome {
 }
 
 pub(crate) struct PreparationLimits {
-    pub(super) short: Arc<Semaphore>,
+    pub(super) rehearsals: Arc<Semaphore>,
+    short: Semaphore,
     long: Semaphore,
 }
 
 impl Default for PreparationLimits {
     fn default() -> Self {
-        Self { short: Semaphore::new(MAX_SHORT_COUNT).into(), long: Semaphore::new(MAX_LONG_COUNT) }
+        Self {
+            rehearsals: Semaphore::new(MAX_CONCURRENT_REHEARSAL_COUNT).into(),
+            short: Semaphore::new(MAX_SHORT_COUNT),
+            long: Semaphore::new(MAX_LONG_COUNT),
+        }
     }
 }
 
@@ -108,6 +116,8 @@ pub(crate) struct Preparer {
     pub pipeline: Arc<Pipeline>,
     pub merger: Arc<PushMerger>,
     pub limits: PreparationLimits,
+    /// The pushes that have needed the disk.
+    pub cold_pushes: PushShare,
 }
 
 impl Preparer {
@@ -324,6 +334,9 @@ impl Preparer {
             true => rayon::scope(|_| prepare(&history)),
             false => prepare(&history),
         };
+        // Pushes that were rehearsed have been counted, and read nothing now.
+        let cold_count = budget.get_disk_read_count().min(group.pushes.len() as u64);
+        (0..cold_count).for_each(|_| self.cold_pushes.record_push(true));
         Ok((!budget.is_exceeded()).then_some(preparation))
     }
 

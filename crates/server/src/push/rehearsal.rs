@@ -1,4 +1,4 @@
-//! Merges a deferred push once on another thread, which may wait for the disk.
+//! Merges a push once on another thread, which may wait for the disk.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -24,12 +24,7 @@ impl Preparer {
         request: PushRequest,
         permit: OwnedSemaphorePermit,
     ) -> Result<ControlFlow<PushOutcome, PendingResult<PushOutcome>>> {
-        let (start_time, thread_permit) =
-            (Instant::now(), self.limits.short.clone().acquire_owned().await);
-        run_blocking(self, move |preparer| {
-            let rehearsal = catch_panic(|| preparer.run_rehearsal(&request))?;
-            drop(thread_permit);
-            preparer.merger.metrics.rehearsal_duration.record(start_time.elapsed());
+        self.run_rehearsal(request, |preparer, request, rehearsal| {
             Ok(match rehearsal {
                 Some(_) => {
                     ControlFlow::Continue(preparer.pipeline.start_push(request, rehearsal, permit)?)
@@ -40,15 +35,49 @@ impl Preparer {
         .await
     }
 
+    /// Rehearses `request`, and calls `finish` on the same thread.
+    pub(super) async fn run_rehearsal<T: Send + 'static>(
+        self: &Arc<Self>,
+        request: PushRequest,
+        finish: impl FnOnce(&Self, PushRequest, Option<Rehearsal>) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let arrival_time = Instant::now();
+        let thread_permit = self.limits.rehearsals.clone().acquire_owned().await;
+        run_blocking(self, move |preparer| {
+            let (metrics, start_time) = (&preparer.merger.metrics, Instant::now());
+            let budget = Arc::new(WorkBudget::new(MAX_REHEARSED_WORK));
+            let rehearsal = catch_panic(|| preparer.merge_into_head(&request, &budget))?;
+            drop(thread_permit);
+            preparer.cold_pushes.record_push(budget.get_disk_read_count() > 0);
+            metrics.rehearsal_disk_reads.add(budget.get_disk_read_count());
+            metrics.expensive_rehearsals.add(rehearsal.is_none().into());
+            metrics.rehearsal_delay.record(start_time - arrival_time);
+            metrics.rehearsal_duration.record(start_time.elapsed());
+            finish(preparer, request, rehearsal)
+        })
+        .await
+    }
+
+    /// Returns `None` if `request` is expensive. The speculative head is used because the staged run is on
+    /// it, and because the result is adopted if that head does not move.
+    ///
     /// This needs no write guard: the result is used only if the head is still the state that it
     /// started from, and has then only that state's chunks and new ones.
-    fn run_rehearsal(&self, request: &PushRequest) -> Result<Option<Rehearsal>> {
-        let (state, budget) =
-            (self.states.get_applied(), Arc::new(WorkBudget::new(MAX_REHEARSED_WORK)));
+    fn merge_into_head(
+        &self,
+        request: &PushRequest,
+        budget: &Arc<WorkBudget>,
+    ) -> Result<Option<Rehearsal>> {
+        let (state, mut staged) =
+            self.states.find_head().unwrap_or_else(|| (self.states.get_applied(), <_>::default()));
+        // The pipeline refuses such a push unmerged, or else defers it.
+        let Ok(None) = request.find_refusal(&state, &self.storage.history, &self.backlog) else {
+            return Ok(Some(Rehearsal { work: 0, result: None }));
+        };
         let (log, basis) = (state.get_log(&request.path)?, get_basis(&state, &request.path)?);
-        let staged = basis.1.and_then(|id| self.states.find_staged(id));
+        let staged = basis.1.and_then(|id| staged.remove(&id));
         let history =
-            self.storage.history.with_nodes(&self.storage.get_nodes().with_budget(&budget));
+            self.storage.history.with_nodes(&self.storage.get_nodes().with_budget(budget));
         let time = get_wall_time().as_micros() as i64;
         let preparation =
             history.rehearse_push((&log.branch, &log.index), &request.push, staged.as_ref(), time);

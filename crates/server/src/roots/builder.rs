@@ -20,7 +20,9 @@ use crate::task::run_blocking;
 
 /// A build that replays or undoes more commits is long.
 const MAX_SHORT_DISTANCE: u64 = 2000;
-/// The numbers of builds that requests run at one time, apart from those of the newest root.
+/// The numbers of builds that requests run at one time. Successive newest roots share most of their
+/// unwritten nodes, which concurrent builds would each compress and write.
+const NEWEST_BUILD_COUNT: usize = 1;
 const SHORT_BUILD_COUNT: usize = 4;
 const LONG_BUILD_COUNT: usize = 1;
 
@@ -56,7 +58,7 @@ pub(crate) struct BuiltRoot {
 
 pub(super) enum Attempt {
     Built(Box<BuiltRoot>),
-    /// The build would replay or undo this many commits.
+    /// The build would replay or undo this many commits, or only write the newest root if there are none.
     Distant(u64),
 }
 
@@ -64,15 +66,17 @@ pub(crate) struct RootBuilder {
     storage: Arc<Storage>,
     states: Arc<StateStore>,
     metrics: Arc<Metrics>,
+    newest_builds: Arc<Semaphore>,
     short_builds: Arc<Semaphore>,
     long_builds: Arc<Semaphore>,
 }
 
 impl RootBuilder {
     pub fn new(storage: Arc<Storage>, states: Arc<StateStore>, metrics: Arc<Metrics>) -> Self {
-        let [short_builds, long_builds] =
-            [SHORT_BUILD_COUNT, LONG_BUILD_COUNT].map(|count| Arc::new(Semaphore::new(count)));
-        Self { storage, states, metrics, short_builds, long_builds }
+        let [newest_builds, short_builds, long_builds] =
+            [NEWEST_BUILD_COUNT, SHORT_BUILD_COUNT, LONG_BUILD_COUNT]
+                .map(|count| Arc::new(Semaphore::new(count)));
+        Self { storage, states, metrics, newest_builds, short_builds, long_builds }
     }
 
     /// Returns the root of `target` in a successor of `state`, or `None` if building it would replay or
@@ -83,7 +87,7 @@ impl RootBuilder {
         target: &RootTarget,
         max_distance: u64,
     ) -> Result<Option<BuiltRoot>> {
-        let (mut permit, mut permitted_distance) = (None, 0);
+        let (mut permit, mut permitted_distance) = (None, None);
         loop {
             let (state, target, held_permit) = (Arc::clone(state), target.clone(), permit.take());
             let build = move |builder: &Self| {
@@ -93,20 +97,22 @@ impl RootBuilder {
             let (builds, distance) = match run_blocking(self, build).await? {
                 Attempt::Built(root) => return Ok(Some(*root)),
                 Attempt::Distant(distance) if distance > max_distance => return Ok(None),
+                Attempt::Distant(0) => (&self.newest_builds, 0),
                 Attempt::Distant(..=MAX_SHORT_DISTANCE) => (&self.short_builds, MAX_SHORT_DISTANCE),
                 Attempt::Distant(_) => (&self.long_builds, max_distance),
             };
             permit = Arc::clone(builds).acquire_owned().await.ok();
-            permitted_distance = distance.min(max_distance);
+            permitted_distance = Some(distance.min(max_distance));
         }
     }
 
-    /// Like [`Self::build_root`], on the calling thread and without waiting for other builds.
+    /// Like [`Self::build_root`], on the calling thread and without waiting for other builds. Without a
+    /// `max_distance`, it only finds a retained root.
     pub(super) fn try_build(
         &self,
         earlier: &State,
         target: &RootTarget,
-        max_distance: u64,
+        max_distance: Option<u64>,
     ) -> Result<Attempt> {
         let _guard = self.storage.get_disk().begin_write()?;
         let state = self.states.get_successor(earlier)?;
@@ -145,7 +151,7 @@ impl RootBuilder {
         &self,
         state: &Arc<State>,
         key: &RootKey,
-        max_distance: u64,
+        max_distance: Option<u64>,
     ) -> Result<Attempt> {
         let Storage { roots, history, unrepaired_history, .. } = &*self.storage;
         let (log, generation) = (&state.get_log(&key.series.path)?.branch, roots.get_generation());
@@ -161,8 +167,9 @@ impl RootBuilder {
         let (distance, source) = self.find_nearest_source(log, key)?;
         // A node propagates its runs in the background, so those of an older version can be stale.
         let has_runs = key.series.oldest_version < log.get_version_at(key.entry.index);
-        if distance.max(u64::from(has_runs)) > max_distance {
-            return Ok(Attempt::Distant(distance.max(1)));
+        let cost = distance.max(u64::from(has_runs));
+        if Some(cost) > max_distance {
+            return Ok(Attempt::Distant(cost));
         }
         let (history, mut branch) = match source {
             Some(object) => {

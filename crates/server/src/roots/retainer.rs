@@ -174,7 +174,7 @@ impl RootRetainer {
             return None;
         }
         let target = RootTarget::from_entry_index(path.clone(), index, oldest_version);
-        match catch_panic(|| self.builder.try_build(state, &target, self.max_distance)) {
+        match catch_panic(|| self.builder.try_build(state, &target, Some(self.max_distance))) {
             Ok(Attempt::Built(root)) => Some(root),
             Ok(Attempt::Distant(_)) => None,
             Err(error) => {

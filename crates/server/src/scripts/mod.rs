@@ -2,7 +2,7 @@
 //!
 //! After a round has merged its pushes, a `worker` runs the scripts of a branch one after the other on
 //! the new head. `round` merges their commits at once, and records their outcomes in the same Raft entry.
-//! A request that its round has not finished continues in a later one. See `journal/remote-scripts.md`.
+//! A request that its round has not finished continues in a later one. See `journal/decisions/remote-scripts.md`.
 
 mod round;
 mod worker;

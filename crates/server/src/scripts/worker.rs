@@ -17,12 +17,10 @@ use tokio::sync::oneshot;
 
 use crate::clock::get_wall_time;
 use crate::error::{Result, ServerError};
-use crate::task::catch_panic;
+use crate::task::{SQL_STACK_BYTES, catch_panic};
 
 /// All but one of them run scripts that a round has stopped waiting for.
 const MAX_WORKER_COUNT: usize = 4;
-/// The stack that the front end's statements assume.
-const STACK_BYTES: usize = 8 << 20;
 
 /// The end of a script that its round did not wait for: its index and its failure, if it exceeded a limit.
 pub(crate) type Overrun = Option<(usize, ScriptFailure)>;
@@ -141,7 +139,7 @@ impl WorkerPool {
                 batch.run_tasks(&history, &mut engine, || idle.lock().push(index));
             }
         };
-        let builder = std::thread::Builder::new().name("script".into()).stack_size(STACK_BYTES);
+        let builder = std::thread::Builder::new().name("script".into()).stack_size(SQL_STACK_BYTES);
         builder.spawn(run_batches).map_err(|it| ServerError::create_unavailable(it.to_string()))?;
         self.senders.push(sender);
         Ok(index)

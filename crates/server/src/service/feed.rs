@@ -43,7 +43,7 @@ const ESTIMATED_ENTRY_COUNT: usize = 8192;
 /// The memory of a divided entry, as a multiple of its encoded length.
 const MEMORY_FACTOR: usize = 3;
 /// A watcher at the end of the log gets a page at most once in this time for each waiting watcher, so
-/// that many watchers of a busy branch get its commits in batches. See `journal/change-feed.md`.
+/// that many watchers of a busy branch get its commits in batches. See `journal/decisions/change-feed.md`.
 const INTERVAL_PER_WATCHER: Duration = Duration::from_micros(100);
 const MAX_INTERVAL: Duration = Duration::from_millis(30);
 /// A timer is not more precise.

@@ -28,8 +28,9 @@ pub(crate) struct LazyHandler {
     pub storage: Arc<Storage>,
     pub retainer: Arc<RootRetainer>,
     pub admission: Arc<Admission>,
-    /// Bounds the traces that run at one time.
-    pub traces: Arc<tokio::sync::Semaphore>,
+    /// These bound the traces that run at one time. After an upgrade, scripts do not wait for the merges.
+    pub script_traces: Arc<tokio::sync::Semaphore>,
+    pub merge_traces: Arc<tokio::sync::Semaphore>,
 }
 
 /// The arguments of `GetPaths`.

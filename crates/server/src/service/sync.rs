@@ -310,6 +310,7 @@ impl SyncHandler {
                     .map(|pull| handler.pages.pull_entries(log, &pull))
                     .transpose()?,
                 receipt: handler.cluster.get_node()?.create_receipt().unwrap_or_default(),
+                leader_address: root.as_ref().and(handler.cluster.get_node()?.get_leader_address()),
                 root,
                 script_status: scope.script_status,
                 resolutions: handler.storage.history.list_plain_resolutions(

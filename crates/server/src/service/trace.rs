@@ -27,7 +27,7 @@ use crate::error::{Result, ServerError, check_limit};
 use crate::roots::RootTarget;
 use crate::state::{BranchLog, State};
 use crate::storage::Storage;
-use crate::task::run_blocking;
+use crate::task::{catch_panic, run_blocking};
 
 /// A trace ends when its reply has this many uncompressed bytes of chunks, or of history records.
 const MAX_REPLY_BYTES: usize = 4 << 20;
@@ -42,8 +42,6 @@ const MIGRATION_CPU_TIME: Duration = Duration::from_millis(200);
 const MAX_ROOT_DISTANCE: u64 = 2000;
 /// The most entries without commits that are skipped after the entry of a merge.
 const MAX_EMPTY_ENTRY_COUNT: usize = 64;
-/// The stack that the front end's statements assume.
-const STACK_BYTES: usize = 8 << 20;
 
 impl LazyHandler {
     pub(super) async fn trace_work(
@@ -69,15 +67,14 @@ impl LazyHandler {
             self.retainer.record_sent_root(&root);
             roots.push((root.branch, Arc::clone(root.state.get_log(&target.path)?)));
         }
-        let permit = Arc::clone(&self.traces).acquire_owned().await;
+        let limit = match request.work {
+            TracedWork::Script { .. } => &self.script_traces,
+            TracedWork::Merge(_) => &self.merge_traces,
+        };
+        let permit = Arc::clone(limit).acquire_owned().await;
         let run = move |storage: &Storage| {
-            let (_permit, builder) = (permit, std::thread::Builder::new().stack_size(STACK_BYTES));
-            std::thread::scope(|scope| {
-                let thread = builder.spawn_scoped(scope, || run_trace(storage, &roots, &request));
-                let thread =
-                    thread.map_err(|it| ServerError::create_unavailable(it.to_string()))?;
-                Ok(thread.join().unwrap_or_default())
-            })
+            let _permit = permit;
+            Ok(catch_panic(|| Ok(run_trace(storage, &roots, &request))).unwrap_or_default())
         };
         run_blocking(&self.storage, run).await
     }
@@ -136,7 +133,10 @@ fn run_trace(
             TracedWork::Script { script, .. } => {
                 if let Ok(rows) = history.get_head(root) {
                     let mut engine = ScriptEngine::new(history.get_nodes().clone());
-                    engine.trace_script(&mut Transaction::new(rows, &[]), script);
+                    let mut transaction = Transaction::new(rows, &[]);
+                    engine.trace_script(&mut transaction, script);
+                    // The clone makes the reads of a commit after each write, to retain their chunks.
+                    drop(history.record_changeset(root, &transaction.snapshot, &transaction.reads));
                 }
             }
             TracedWork::Merge(TracedMerge { commits, .. }) => {

@@ -100,6 +100,15 @@ impl CloneRegistry {
         Ok(())
     }
 
+    /// Takes the records of `updated`, if this registry still has those of `original`.
+    pub fn adopt_records(&mut self, original: &Self, updated: Self) -> bool {
+        let is_unchanged = self.records == original.records;
+        if is_unchanged {
+            self.records = updated.records;
+        }
+        is_unchanged
+    }
+
     /// Removes the records whose last contact was before `time`. The push epochs stay, because they
     /// still fence the delayed pushes of those clones.
     pub fn forget_inactive(&mut self, nodes: &NodeStore, time: u64) -> Result<()> {

@@ -145,7 +145,7 @@ impl ObjectReader<'_> {
     }
 
     /// Returns the log of `branch`, whose `index` an earlier release has built. That index lacks records by
-    /// which a merge finds deletes, amendments, or the choices and key updates of 0.1.0, so it is derived again.
+    /// which a merge finds deletes, amendments, or the choices and key updates of format versions 1 and 2, so it is derived again.
     fn complete_index(&self, branch: Branch, index: StoredWriteIndex) -> Result<BranchLog> {
         match WriteIndex::rebuild(self.nodes, &branch).map_err(ServerError::from) {
             // A damaged log must fail only the requests that need it.

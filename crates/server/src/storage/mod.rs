@@ -4,6 +4,8 @@
 //! later publishes chunks or trees derived from it must hold a write guard in between, unless it
 //! runs under a guard of the [`crate::state_store`].
 
+#[cfg(feature = "testing")]
+pub(crate) mod cold_disk;
 mod damage;
 mod leases;
 mod repair;

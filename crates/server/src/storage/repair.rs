@@ -102,6 +102,10 @@ impl ChunkStore for RepairingStore {
         self.inner.find_chunk(hash)
     }
 
+    fn start_read(&self, hash: &ChunkHash) {
+        self.inner.start_read(hash);
+    }
+
     fn contains_chunk(&self, hash: &ChunkHash) -> Result<bool, StoreError> {
         self.inner.contains_chunk(hash)
     }

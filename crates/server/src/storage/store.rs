@@ -54,6 +54,7 @@ impl Storage {
         let repairer = Arc::new(repairer);
         let chunks = RepairingStore::new(Arc::new(view.clone()), Arc::clone(&repairer));
         let nodes = NodeStore::with_cache_size(Arc::new(chunks), config.limits.cache_mib << 20);
+        let nodes = nodes.with_read_ahead();
         let bulk = BulkContext::new(&nodes)
             .with_scratch_directory(file_system, scratch_directory)
             .with_memory_limit(config.limits.upgrade_memory_mib << 20);

@@ -7,15 +7,23 @@ use parking_lot::RwLock;
 
 /// A [`DiskStore`] whose view can be replaced underneath the trees that read through it.
 #[derive(Clone)]
-pub(crate) struct SharedView(Arc<RwLock<DiskStore>>);
+pub(crate) struct SharedView {
+    store: Arc<RwLock<DiskStore>>,
+    #[cfg(feature = "testing")]
+    pub cold_disk: Arc<std::sync::OnceLock<Arc<super::cold_disk::ColdDisk>>>,
+}
 
 impl SharedView {
     pub fn new(store: DiskStore) -> Self {
-        Self(Arc::new(RwLock::new(store)))
+        Self {
+            store: Arc::new(RwLock::new(store)),
+            #[cfg(feature = "testing")]
+            cold_disk: Arc::default(),
+        }
     }
 
     pub fn get_store(&self) -> DiskStore {
-        self.0.read().clone()
+        self.store.read().clone()
     }
 
     /// Closes the segments that a collection has removed, which frees their space. States older
@@ -23,18 +31,28 @@ impl SharedView {
     pub fn release_removed_segments(&self) {
         let current = self.get_store().get_current_view();
         // Closing a removed file can take long, so it must not happen under the lock.
-        let previous = std::mem::replace(&mut *self.0.write(), current);
+        let previous = std::mem::replace(&mut *self.store.write(), current);
         drop(previous);
     }
 }
 
 impl ChunkStore for SharedView {
     fn get_chunk(&self, hash: &ChunkHash) -> Result<Chunk, StoreError> {
+        #[cfg(feature = "testing")]
+        self.cold_disk.get().inspect(|disk| disk.load_chunk(hash));
         self.get_store().get_chunk(hash)
     }
 
     fn find_chunk(&self, hash: &ChunkHash) -> Option<Chunk> {
+        #[cfg(feature = "testing")]
+        if self.cold_disk.get().is_some_and(|disk| !disk.is_cached(hash)) {
+            return None;
+        }
         self.get_store().find_chunk(hash)
+    }
+
+    fn start_read(&self, hash: &ChunkHash) {
+        self.get_store().start_read(hash);
     }
 
     fn contains_chunk(&self, hash: &ChunkHash) -> Result<bool, StoreError> {
@@ -42,6 +60,8 @@ impl ChunkStore for SharedView {
     }
 
     fn put_chunks(&self, chunks: &[Chunk]) -> Result<(), StoreError> {
+        #[cfg(feature = "testing")]
+        self.cold_disk.get().inspect(|disk| disk.add_chunks(chunks.iter().map(Chunk::hash)));
         self.get_store().put_chunks(chunks)
     }
 

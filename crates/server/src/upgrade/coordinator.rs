@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anabranch_migrate::{MigrationRun, Plan};
@@ -23,8 +24,12 @@ use crate::task::run_blocking;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that has not finished its run at the switch serves nothing until it has. Once a quorum is
-/// ready, the leader waits for such nodes this long, plus half the time that the quorum took.
+/// ready, the leader waits for such nodes for half the time that the quorum took, and then this long. A
+/// later leader counts from the end of its own run.
 const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A round propagates a new run over the first number of commits, or the second if the lag has stopped
+/// shrinking. Every push waits for it.
+const MAX_LAG_COMMIT_COUNTS: (u64, u64) = (32, 4096);
 
 pub(crate) struct UpgradeCoordinator {
     pub cluster: Arc<ClusterHandle>,
@@ -47,6 +52,9 @@ impl UpgradeCoordinator {
                 .collect();
             drop(state);
             straggler_deadlines.retain(|id, _| active.iter().any(|(_, upgrade)| upgrade.id == *id));
+            for (_, upgrade) in &active {
+                self.end_needless_scrub(upgrade.id).await;
+            }
             for (path, upgrade) in active.iter().filter(|_| self.cluster.get_leadership().is_ok()) {
                 if let Err(error) =
                     self.advance_upgrade(path, upgrade, &mut straggler_deadlines).await
@@ -61,6 +69,49 @@ impl UpgradeCoordinator {
                 }
             }
         }
+    }
+
+    /// Lets a node that has restarted use its saved result unscrubbed, if another voter has the result.
+    async fn end_needless_scrub(&self, id: UpgradeId) {
+        if let Some(build) = self.builds.find_build(id)
+            && build.is_only_copy.load(Ordering::Relaxed)
+            && let Ok(replies) = self.cluster.ask_members(&PeerRequest::IsBuilt(id)).await
+            && replies.iter().any(|(member, reply)| member.is_voting && *reply == Some(true))
+        {
+            build.is_only_copy.store(false, Ordering::Relaxed);
+        }
+    }
+
+    /// Brings `run` close to the head, and has pushes checked against it. Returns `false` if the commits
+    /// arrive faster than they are propagated.
+    async fn stage_run(
+        &self,
+        target: &UpgradeTarget,
+        plan: &Arc<Plan>,
+        mut run: MigrationRun,
+    ) -> Result<bool> {
+        let _guard = self.storage.get_disk().begin_write()?;
+        let get_branch =
+            || -> Result<_> { Ok(self.states.get_applied().get_log(&target.path)?.branch.clone()) };
+        let mut previous_lag = u64::MAX;
+        loop {
+            let branch = get_branch()?;
+            let (position, head) =
+                (branch.get_end_position(), self.storage.history.get_head(&branch)?);
+            run = match self.compute_run(head, plan, Some(run), false).await? {
+                Ok(run) => run,
+                Err(failure) => return self.submit_failure(target, failure).await.map(|()| false),
+            };
+            let lag = get_branch()?.get_end_position().saturating_sub(position);
+            if lag >= previous_lag && lag > MAX_LAG_COMMIT_COUNTS.1 {
+                return Ok(false);
+            } else if lag >= previous_lag || lag <= MAX_LAG_COMMIT_COUNTS.0 {
+                break;
+            }
+            previous_lag = lag;
+        }
+        self.submit_change(target, |target, round| target.check_pushes(round, Some(run))).await?;
+        Ok(true)
     }
 
     async fn advance_upgrade(
@@ -86,12 +137,10 @@ impl UpgradeCoordinator {
             if let Some(failure) = status.failure.map(|it| it.1).or(status.exceeded_limit) {
                 return self.submit_failure(target, failure).await;
             }
-            if status.run.is_none() {
-                return Ok(());
-            }
+            let Some(run) = status.run else { return Ok(()) };
             // Checking each push against such a plan would repeat its bulk run for each.
-            if !plan.needs_recomputation() {
-                self.submit_change(target, UpgradeTarget::check_pushes).await?;
+            if !plan.needs_recomputation() && !self.stage_run(target, &plan, run).await? {
+                return Ok(());
             }
         }
         if upgrade.is_built && !upgrade.should_switch {
@@ -102,11 +151,12 @@ impl UpgradeCoordinator {
         let ready =
             replies.iter().filter(|(member, reply)| member.is_voting && *reply == Some(true));
         if ready.count() < count_quorum_peers(replies.iter().map(|(member, _)| member)) {
+            build.record_unready_quorum();
             return Ok(());
         }
-        let timeout = MIN_STRAGGLER_TIMEOUT + build.start_time.elapsed() / 2;
-        let timeout = if upgrade.is_built { MIN_STRAGGLER_TIMEOUT } else { timeout };
-        let deadline = straggler_deadlines.entry(upgrade.id).or_insert(Instant::now() + timeout);
+        let time = if upgrade.is_built { build.start_time } else { build.get_straggler_time() };
+        let deadline = time.max(Instant::now()) + MIN_STRAGGLER_TIMEOUT;
+        let deadline = straggler_deadlines.entry(upgrade.id).or_insert(deadline);
         if replies.iter().any(|(_, reply)| *reply == Some(false)) && Instant::now() < *deadline {
             return Ok(());
         }

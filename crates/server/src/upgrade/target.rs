@@ -32,7 +32,7 @@ pub(crate) fn stage_built_upgrades(builds: &Arc<Builds>, round: &mut Round) {
             let branch = &round.state.get_log(path)?.branch;
             match round.history.compile_plan(branch, &upgrade.migration)?.needs_recomputation() {
                 true => Ok(()),
-                false => target.check_pushes(round),
+                false => target.check_pushes(round, None),
             }
         };
         if builds.find_build(upgrade.id).is_some_and(|build| build.is_durable())
@@ -74,9 +74,11 @@ impl UpgradeTarget {
         )
     }
 
-    /// From here on, a push that would make the migration fail is a conflict.
-    pub fn check_pushes(&self, round: &mut Round) -> Result<()> {
-        let Upgrade { file, run } = self.get_upgrade(round)?;
+    /// From here on, a push that would make the migration fail is a conflict. `run` replaces this node's
+    /// most recent run.
+    pub fn check_pushes(&self, round: &mut Round, run: Option<MigrationRun>) -> Result<()> {
+        let Upgrade { file, run: recent_run } = self.get_upgrade(round)?;
+        let run = run.unwrap_or(recent_run);
         let history = round.history;
         let branch = &round.state.get_log(&self.path)?.branch;
         let (plan, head) = (history.compile_plan(branch, &file)?, history.get_head(branch)?);

@@ -309,6 +309,21 @@ fn sole_voter_recomputes_a_damaged_result_of_a_staged_migration() {
 }
 
 #[test]
+fn restarted_follower_with_a_damaged_result_of_a_staged_migration_serves_the_right_rows() {
+    let (mut cluster, mut clone, mut other) = start_cluster(3, 8);
+    clone.request_upgrade(MIGRATION, false).unwrap();
+    let follower = (cluster.wait_until_serving() + 1) % 3;
+    wait_until("the follower has built the version", || cluster.are_builds_current(follower));
+    write_until_checkpoints(&cluster, &mut other);
+    cluster.stop_node(follower);
+    find_chunks(&cluster, follower, b"migrated 7001").iter().for_each(StoredChunk::flip_byte);
+    cluster.start_node(follower);
+    clone.upgrade(MIGRATION);
+    let reader = TestClone::download(crate::create_node_client(&cluster, follower), None);
+    assert_eq!(reader.query_integer(COUNT_MIGRATED_ROWS), 20_000);
+}
+
+#[test]
 fn sole_voter_keeps_its_chunks_when_the_control_file_is_damaged() {
     let (mut cluster, clone, _) = start_cluster(1, 8);
     cluster.stop_node(0);

@@ -294,3 +294,18 @@ fn requests_are_bounded_and_an_unknown_hash_is_no_damage() {
     assert_eq!(scan(id.entry), Some(vec![Default::default()]));
     assert_eq!(scan(anabranch_history::EntryReference { index: 1, ..id.entry }), None);
 }
+
+#[test]
+fn concurrent_requests_write_the_newest_root_once() {
+    let cluster = TestCluster::start(1);
+    let (mut clone, barrier) = (create_issues(&cluster), std::sync::Barrier::new(8));
+    for round in 1..=10 {
+        clone.write(&format!("UPDATE issues SET title = '{round}' WHERE id % 100 = 0"));
+        let request_root = || {
+            barrier.wait();
+            get_root(&clone.client, RootRequest::default())
+        };
+        std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(request_root))));
+        assert_eq!(cluster.count_root_work(0), (round, 0));
+    }
+}

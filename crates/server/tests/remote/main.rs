@@ -3,6 +3,7 @@
 mod access;
 mod backup;
 mod clone;
+mod cold_disk;
 mod damage;
 mod delayed_changes;
 mod failover;

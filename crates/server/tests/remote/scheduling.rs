@@ -51,6 +51,15 @@ fn ordinary_push_needs_no_preparation_and_no_other_thread() {
 }
 
 #[test]
+fn records_of_clones_are_updated_outside_the_rounds() {
+    let cluster = TestCluster::start(1);
+    let admin = create_tracker(&cluster);
+    let work = count_merge_work(&cluster, || (0..20).for_each(|_| clone_tracker(&cluster).pull()));
+    assert!(admin.client.list_clones().unwrap().len() >= 20);
+    assert_eq!(work, 0);
+}
+
+#[test]
 fn push_that_recomputes_a_staged_aggregate_leaves_the_merge_thread() {
     const TOTALS: &str = "
         CREATE TABLE totals (views INTEGER PRIMARY KEY, total INTEGER CHECK (total <= 100001));

@@ -1,7 +1,7 @@
 //! Scripts that run within a counted budget of work, for a server that runs those of its clients.
 //!
 //! One unit is about 10 ns of processor time or 8 bytes of memory. The budget belongs to the thread,
-//! because SQLite's allocator has no other context. See `journal/remote-scripts.md`.
+//! because SQLite's allocator has no other context. See `journal/decisions/remote-scripts.md`.
 
 mod allocator;
 mod budget;

@@ -2,7 +2,7 @@
 //!
 //! The range is divided by rank into parts, which the workers take in turn and the consumer
 //! receives in the same order. Workers load the nodes, fetch the rows of index entries, and drop
-//! rows that fail a condition. See `journal/read-path.md`.
+//! rows that fail a condition. See `journal/decisions/read-path.md`.
 
 use std::collections::VecDeque;
 use std::ops::{Bound, Range};

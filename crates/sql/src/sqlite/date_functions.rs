@@ -2,7 +2,7 @@
 //!
 //! Besides the clock and the time zone, the C compiler can matter. On Arm it contracts `a * b + c` to
 //! one instruction that rounds once, and a crate cannot set the flags of its dependencies. In SQLite
-//! only the date functions have such expressions. See `journal/floating-point-contraction.md`.
+//! only the date functions have such expressions. See `journal/decisions/floating-point-contraction.md`.
 
 use std::sync::{Mutex, PoisonError};
 

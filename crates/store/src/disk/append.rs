@@ -95,7 +95,7 @@ impl DiskStore {
 
     /// Reserves a range of an open segment and writes `records` there without holding any lock, so
     /// that threads wait for each other only to index them. Returns the segment and the range's
-    /// start, or `None` if the range would exceed its capacity. See `journal/large-pulls.md`.
+    /// start, or `None` if the range would exceed its capacity. See `journal/decisions/large-pulls.md`.
     fn write_reserved_range(&self, records: &[Record]) -> Result<Option<(SegmentName, u64)>> {
         let mut bytes = vec![0; records.iter().map(Record::get_padded_length).sum()];
         copy_records(records, &mut bytes);

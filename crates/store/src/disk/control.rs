@@ -6,7 +6,7 @@
 //!
 //! Linux scans all locks of a file for each lock operation, and every running command has a guard.
 //! So the guards of one handle share a lock, and the locks that waiters poll have their own
-//! file. See `journal/waiting-for-a-mirror.md`.
+//! file. See `journal/decisions/waiting-for-a-mirror.md`.
 
 use std::io::ErrorKind;
 use std::ops::Range;

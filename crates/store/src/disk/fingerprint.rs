@@ -8,7 +8,7 @@
 //! generation file, so a restore from before that reference adds a second one.
 //!
 //! A copy into a new directory is complete, and every start of a container makes one. It is told
-//! from a restore, so that it is not read in full. See `journal/leases.md`.
+//! from a restore, so that it is not read in full. See `journal/decisions/leases.md`.
 
 use std::io::ErrorKind;
 use std::path::PathBuf;

@@ -48,6 +48,11 @@ impl IndexKey {
         ((self.bucket_selector * bucket_count as u64) >> 32) as usize
     }
 
+    /// Returns the index in its bucket of the slot at which a probe starts.
+    pub fn get_first_slot(self) -> usize {
+        self.first_slot
+    }
+
     /// Calls `visit` with each slot of the key's bucket that matches the key or is damaged, and
     /// returns the index of the empty slot that ends the probe, or `None` if the bucket is full.
     pub fn probe(

@@ -227,6 +227,11 @@ impl DiskStore {
         Ok(Usage { total_bytes: sum_segment_lengths(&segments)?, segment_count: segments.len() })
     }
 
+    /// Returns the file of each segment, newest first, without keeping it open.
+    pub fn list_segment_files(&self) -> Result<Vec<std::sync::Weak<dyn crate::File>>> {
+        Ok(self.view.refresh()?.iter().map(|segment| Arc::downgrade(&segment.file)).collect())
+    }
+
     /// Creates a store at `destination` with the same chunks and references, but no pins. The two
     /// stores share their existing segments through hard links, and are independent afterwards.
     pub fn link_copy(&self, destination: &Path) -> Result<Self> {
@@ -306,6 +311,10 @@ impl ChunkStore for DiskStore {
 
     fn find_chunk(&self, hash: &ChunkHash) -> Option<Chunk> {
         self.view.find_any_record(hash)?.into_chunk().ok()
+    }
+
+    fn start_read(&self, hash: &ChunkHash) {
+        self.view.start_read(hash);
     }
 
     /// True if an intact copy is readable. A copy that may disappear is first written again.

@@ -32,7 +32,7 @@ const MIN_BUCKET_COUNT: u64 = 31;
 const MAX_BUCKET_COUNT: u64 = MAX_DATA_OFFSET / BYTES_PER_BUCKET;
 
 /// The number of probes after which the index is mapped. Until then `pread` is cheaper than the
-/// page faults of a mapping (see `journal/store-layout.md`).
+/// page faults of a mapping (see `journal/decisions/store-layout.md`).
 const PROBES_BEFORE_MAPPING: u32 = 1024;
 
 /// The number of bucket writes after which they go through the mapping until the next sync. Each
@@ -347,6 +347,15 @@ impl Segment {
             key.probe(|index| Slot::read(&bucket, index), visit);
         }
         Ok(())
+    }
+
+    /// Returns the word at which a probe for `key` starts, or 0 if the index is not mapped. Nothing branches on
+    /// it, so the cache misses of consecutive calls overlap, unlike those of probes.
+    #[inline]
+    pub fn load_first_slot(&self, key: IndexKey) -> u64 {
+        let Some(Some(mapping)) = self.mapping.get() else { return 0 };
+        let first_word = get_first_word(key.get_bucket_index(self.get_bucket_count()));
+        mapping.load_word(first_word + key.get_first_slot())
     }
 
     /// Counts an access to the index, and returns the mapping once there have been enough.

@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::RwLock;
 
@@ -13,6 +13,9 @@ use super::index::{IndexKey, Slot};
 use super::record::Record;
 use super::segment::{Segment, SegmentName};
 use crate::{ChunkHash, FileSystem, IoResultExt, Result};
+
+/// A record this close after the previous one is left to the kernel's readahead, which needs fewer requests.
+const SEQUENTIAL_DISTANCE: u64 = 16 << 10;
 
 /// Segments in descending order of name, which is newest first.
 pub type SegmentList = Arc<[Arc<Segment>]>;
@@ -31,11 +34,14 @@ pub struct View {
     segments: RwLock<Option<SegmentList>>,
     /// The position in `segments` where [`View::find_any_record`] last found a chunk.
     last_segment_index: AtomicUsize,
+    /// The file offset of the last record that [`View::start_read`] found.
+    last_started_offset: AtomicU64,
 }
 
 impl View {
     pub fn new(file_system: Arc<dyn FileSystem>, directory: PathBuf) -> Self {
-        Self { file_system, directory, segments: RwLock::new(None), last_segment_index: 0.into() }
+        let (segments, last_segment_index, last_started_offset) = Default::default();
+        Self { file_system, directory, segments, last_segment_index, last_started_offset }
     }
 
     /// Returns a view that shares this one's open files, except for those of removed segments.
@@ -133,8 +139,7 @@ impl View {
     pub fn find_short_record(&self, hash: &ChunkHash, max_length: u64) -> Option<Record> {
         let segments = self.get_segments().ok()?;
         let hint = self.last_segment_index.load(Ordering::Relaxed);
-        let others = (0..segments.len()).filter(|&index| index != hint);
-        std::iter::once(hint).chain(others).find_map(|index| {
+        list_search_order(hint, segments.len()).find_map(|index| {
             let location =
                 search_segments(segments.get(index..=index)?, hash, max_length).ok()??;
             if index != hint {
@@ -142,6 +147,25 @@ impl View {
             }
             Some(location.record)
         })
+    }
+
+    /// Starts to load the record that [`View::find_any_record`] would read first.
+    pub fn start_read(&self, hash: &ChunkHash) {
+        let Ok(segments) = self.get_segments() else { return };
+        let hint = self.last_segment_index.load(Ordering::Relaxed);
+        let (key, mut candidates) = (IndexKey::new(hash), Vec::new());
+        for segment in list_search_order(hint, segments.len()).filter_map(|it| segments.get(it)) {
+            if segment.find_candidates(key, &mut candidates).is_ok()
+                && let Some(candidate) = candidates.drain(..).find(|it| it.slot.is_intact())
+            {
+                let offset = segment.get_data_start() + candidate.slot.get_data_offset();
+                let previous = self.last_started_offset.swap(offset, Ordering::Relaxed);
+                if !(previous..previous + SEQUENTIAL_DISTANCE).contains(&offset) {
+                    segment.file.start_short_read(offset..offset + candidate.slot.get_max_length());
+                }
+                return;
+            }
+        }
     }
 
     /// Like [`View::find_record`], but looks for new segments before it gives up.
@@ -152,6 +176,10 @@ impl View {
         self.refresh()?;
         self.find_record(hash)
     }
+}
+
+fn list_search_order(hint: usize, segment_count: usize) -> impl Iterator<Item = usize> {
+    std::iter::once(hint).chain((0..segment_count).filter(move |&index| index != hint))
 }
 
 fn search_segments(

@@ -28,6 +28,7 @@ impl Mapping {
     }
 
     /// Returns the word at `index`, which must be in bounds.
+    #[inline]
     pub fn load_word(&self, index: usize) -> u64 {
         // SAFETY: this is a relaxed load.
         (unsafe { self.as_words() })[index].load(Ordering::Relaxed)

@@ -125,6 +125,15 @@ pub trait File: Send + Sync {
     /// Starts to load `range` into the page cache.
     fn prefetch(&self, _range: Range<u64>) {}
 
+    /// Returns how many pages of `range` are neither cached nor being read, if the kernel tells.
+    fn count_uncached_pages(&self, _range: Range<u64>) -> Option<u64> {
+        None
+    }
+
+    /// Like [`File::prefetch`], but never waits and loads nothing around `range`. It has no effect on a
+    /// bulk thread, whose reads are paced.
+    fn start_short_read(&self, _range: Range<u64>) {}
+
     /// Starts to write `range` to the disk, which shortens the next sync. It makes nothing durable,
     /// and leaves errors for that sync to report.
     fn start_writeback(&self, _range: Range<u64>) {}

@@ -239,6 +239,26 @@ impl File for OsFile {
         }
     }
 
+    #[cfg(target_os = "linux")]
+    fn start_short_read(&self, range: Range<u64>) {
+        if BulkPriority::get_current().is_none() && !range.is_empty() {
+            let (offset, length) = (range.start as _, (range.end - range.start) as _);
+            // SAFETY: the descriptor is open, and the call takes no pointers.
+            unsafe {
+                libc::posix_fadvise(
+                    self.file.as_raw_fd(),
+                    offset,
+                    length,
+                    libc::POSIX_FADV_WILLNEED,
+                )
+            };
+        }
+    }
+
+    fn count_uncached_pages(&self, range: Range<u64>) -> Option<u64> {
+        super::pacing::count_uncached_pages(&self.file, &range)
+    }
+
     fn start_writeback(&self, range: Range<u64>) {
         super::pacing::start_write(&self.file, &range);
     }

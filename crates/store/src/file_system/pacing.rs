@@ -3,7 +3,7 @@
 //! A disk serves its queue in about the order of arrival, so a small `fdatasync` waits for the
 //! bytes in flight, whatever their rate. The bulk threads of a process therefore share a limit on
 //! those bytes, and below normal priority they also stay under a throttled disk's rate. A thread's [`BulkPriority`] is its scheduling policy and nice value, which the
-//! threads that it starts inherit. The measurements are in `journal/bulk-pacing.md`.
+//! threads that it starts inherit. The measurements are in `journal/decisions/bulk-pacing.md`.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -21,6 +21,10 @@ use super::rate_control::{MIN_REQUEST_BYTES, RateControl};
 /// A read that misses the page cache loads the aligned windows of this size that it touches. This
 /// replaces the kernel's readahead, which would queue megabytes for each thread.
 const READ_WINDOW_SIZE: u64 = 256 << 10;
+
+/// A scattered read loads its whole window once this many of its pages are cached. The requests for those
+/// have cost a cloud disk about as much as the window does, so the cost is at most twice the optimum.
+const MIN_DEMANDED_PAGE_COUNT: u64 = 8;
 
 /// On a file system that discards freed blocks, freeing occupies the disk for about as long as a
 /// transfer of this fraction of the bytes.
@@ -74,7 +78,7 @@ impl BulkPriority {
 
     /// Lowers the calling thread to this priority for the rest of its life. It must precede the
     /// thread's first file operation. Unlike those of [`Self::run_thread`], its reads are taken as
-    /// scattered, so they load nothing ahead.
+    /// scattered, so they load a window only after several misses in it.
     pub fn apply_to_current_thread(self) {
         READS_RANDOMLY.set(true);
         platform::set_priority(self);
@@ -158,6 +162,9 @@ impl BulkPriority {
         if !READS_RANDOMLY.get() || range.end - range.start >= READ_WINDOW_SIZE {
             self.load_range(file, range);
         } else if !range.is_empty() && is_cached(file, &range) == Some(false) {
+            if is_window_in_demand(file, range.start) {
+                return self.load_range(file, range);
+            }
             self.run_transfer(Direction::Read, (range.end - range.start) as usize, || {
                 platform::start_read(file, &range);
                 let _ = file.read_at(&mut [0], range.start);
@@ -195,7 +202,18 @@ struct PageCounts {
 
 /// Returns whether all of `range` is cached or being read, or `None` if the kernel does not tell.
 fn is_cached(file: &File, range: &Range<u64>) -> Option<bool> {
-    platform::count_pages(file, range).map(|counts| counts.cached_count >= counts.total_count)
+    count_uncached_pages(file, range).map(|count| count == 0)
+}
+
+pub(super) fn count_uncached_pages(file: &File, range: &Range<u64>) -> Option<u64> {
+    platform::count_pages(file, range).map(|it| it.total_count.saturating_sub(it.cached_count))
+}
+
+/// Returns whether scattered reads have loaded [`MIN_DEMANDED_PAGE_COUNT`] pages of the window at `offset`.
+fn is_window_in_demand(file: &File, offset: u64) -> bool {
+    let start = offset / READ_WINDOW_SIZE * READ_WINDOW_SIZE;
+    platform::count_pages(file, &(start..start + READ_WINDOW_SIZE))
+        .is_some_and(|counts| counts.cached_count >= MIN_DEMANDED_PAGE_COUNT)
 }
 
 /// Admits transfers in the order of their arrival, so that short ones do not starve long ones.

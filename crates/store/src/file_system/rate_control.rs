@@ -2,7 +2,7 @@
 //!
 //! A cloud disk grants a quota of bytes and requests for each period. Once that is used up, every
 //! `fdatasync` waits for the next period, however few bytes are in flight. The quota is unknown, so
-//! it is measured whenever transfers stall. See `journal/bulk-pacing.md`.
+//! it is measured whenever transfers stall. See `journal/decisions/bulk-pacing.md`.
 
 use std::time::{Duration, Instant};
 
@@ -15,12 +15,18 @@ const MIN_STALL_COUNT: u32 = 2;
 const MIN_STALLED_FRACTION: f64 = 0.1;
 /// The share of the measured rate that background transfers take.
 const RATE_SHARE: f64 = 0.8;
-/// While it probes for a higher rate, the limit grows by this factor in each window that has used it.
+/// While it probes for a higher rate, the limit grows by this factor in each window that has reached it.
 const GROWTH_FACTOR: f64 = 1.2;
 /// The time until the next probe doubles whenever a probe has found the same rate. On a disk that
 /// only other processes delay, the rates differ, so the limit soon rises again.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(1);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(60);
+/// A limit that ends the stalls of a quota leaves this much time without a saturated window. If
+/// [`MAX_SATURATION_COUNT`] of them follow each other sooner, the stalls have another cause, such as a
+/// hypervisor that pauses the machine, and there is no limit for [`SUSPENSION_TIME`].
+const MIN_UNSATURATED_TIME: Duration = Duration::from_secs(10);
+const MAX_SATURATION_COUNT: u32 = 8;
+const SUSPENSION_TIME: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: f64 = (24 << 20) as f64;
 /// A quota of requests ends as soon as one of bytes does if a request has about this length.
 pub(super) const MIN_REQUEST_BYTES: usize = 48 << 10;
@@ -36,6 +42,10 @@ pub(super) struct RateControl {
     next_start: Instant,
     hold_time: Duration,
     probe_time: Instant,
+    /// The saturated windows since the last gap of [`MIN_UNSATURATED_TIME`].
+    saturation_count: u32,
+    last_saturation_time: Instant,
+    suspension_end: Instant,
     window: Window,
 }
 
@@ -45,12 +55,19 @@ struct Window {
     stall_count: u32,
     stalled_time: Duration,
     last_stall_end: Instant,
+    has_reached_limit: bool,
 }
 
 impl Window {
     fn new(start: Instant) -> Self {
-        let stalled_time = Duration::ZERO;
-        Self { start, byte_count: 0, stall_count: 0, stalled_time, last_stall_end: start }
+        Self {
+            start,
+            byte_count: 0,
+            stall_count: 0,
+            stalled_time: Duration::ZERO,
+            last_stall_end: start,
+            has_reached_limit: false,
+        }
     }
 }
 
@@ -62,6 +79,9 @@ impl RateControl {
             next_start: time,
             hold_time: MIN_HOLD_TIME,
             probe_time: time,
+            saturation_count: 0,
+            last_saturation_time: time,
+            suspension_end: time,
             window: Window::new(time),
         }
     }
@@ -75,6 +95,7 @@ impl RateControl {
         let Some(limit) = self.limit else { return Duration::ZERO };
         let start = self.next_start.max(time.checked_sub(MAX_CREDIT).unwrap_or(time));
         self.next_start = start + Duration::from_secs_f64(get_cost(length) as f64 / limit);
+        self.window.has_reached_limit |= start > time;
         start.saturating_duration_since(time)
     }
 
@@ -97,22 +118,36 @@ impl RateControl {
             return;
         }
         let window = std::mem::replace(window, Window::new(end));
-        let rate = window.byte_count as f64 / duration.as_secs_f64();
         if window.stall_count >= MIN_STALL_COUNT
             && window.stalled_time >= duration.mul_f64(MIN_STALLED_FRACTION)
         {
-            let is_confirmed =
-                (1.0 / GROWTH_FACTOR..GROWTH_FACTOR).contains(&(rate / self.capacity));
-            self.hold_time =
-                if is_confirmed { MAX_HOLD_TIME.min(self.hold_time * 4) } else { MIN_HOLD_TIME };
-            (self.capacity, self.probe_time) = (rate, end + self.hold_time);
-            self.limit = Some(MIN_BYTES_PER_SECOND.max(rate * RATE_SHARE));
+            self.record_saturation(window.byte_count as f64 / duration.as_secs_f64(), end);
         } else if let Some(limit) = &mut self.limit
             && end >= self.probe_time
-            && rate >= *limit * RATE_SHARE
+            && window.has_reached_limit
         {
             *limit *= GROWTH_FACTOR;
         }
+    }
+
+    /// Adjusts the limit to a window that ended at `time` and stalled at `rate` bytes a second.
+    fn record_saturation(&mut self, rate: f64, time: Instant) {
+        if time < self.suspension_end {
+            return;
+        }
+        if time > self.last_saturation_time + MIN_UNSATURATED_TIME {
+            self.saturation_count = 0;
+        }
+        (self.saturation_count, self.last_saturation_time) = (self.saturation_count + 1, time);
+        if self.saturation_count == MAX_SATURATION_COUNT {
+            *self = Self { suspension_end: time + SUSPENSION_TIME, ..Self::new(time) };
+            return;
+        }
+        let is_confirmed = (1.0 / GROWTH_FACTOR..GROWTH_FACTOR).contains(&(rate / self.capacity));
+        self.hold_time =
+            if is_confirmed { MAX_HOLD_TIME.min(self.hold_time * 4) } else { MIN_HOLD_TIME };
+        (self.capacity, self.probe_time) = (rate, time + self.hold_time);
+        self.limit = Some(MIN_BYTES_PER_SECOND.max(rate * RATE_SHARE));
     }
 }
 
@@ -172,21 +207,33 @@ mod tests {
         assert_eq!(simulate_transfers(1 << 20, |_| usize::MAX).1, 0.0);
     }
 
-    /// An open bug, which is pinned with its present result. See `journal/where-the-time-goes.md`.
     #[test]
-    #[should_panic(expected = "the limit is 24 MiB a second")]
-    fn stalls_that_do_not_depend_on_the_rate_do_not_lower_the_limit() {
-        let origin = Instant::now();
-        let (mut control, mut time) = (RateControl::new(origin), Duration::ZERO);
-        while time < DURATION {
-            time += control.reserve_transfer(256 << 10, origin + time);
-            let start = time;
-            // A hypervisor pauses the machine for the first 30 ms of each period.
-            let phase = Duration::from_nanos((time.as_nanos() % PERIOD.as_nanos()) as u64);
-            time += Duration::from_millis(30).saturating_sub(phase) + Duration::from_micros(250);
-            control.record_transfer(256 << 10, origin + start, origin + time);
+    fn transfers_yield_when_others_take_most_of_a_quota() {
+        let get_quota = |period| if period < 600 { 13 << 20 } else { 4 << 20 };
+        let (_, blocked_fraction) = simulate_transfers(256 << 10, get_quota);
+        assert!(blocked_fraction < 0.015, "{blocked_fraction}");
+    }
+
+    #[test]
+    fn stalls_that_do_not_depend_on_the_rate_cost_little_throughput() {
+        const LENGTH: usize = 256 << 10;
+        const TRANSFER_TIME: Duration = Duration::from_micros(250);
+        for pause in [15, 30, 50].map(Duration::from_millis) {
+            let origin = Instant::now();
+            let (mut control, mut time) = (RateControl::new(origin), Duration::ZERO);
+            let mut transfer_count = 0;
+            while time < DURATION {
+                time += control.reserve_transfer(LENGTH, origin + time);
+                let start = time;
+                // A hypervisor pauses the machine at the start of each period.
+                let phase = Duration::from_nanos((time.as_nanos() % PERIOD.as_nanos()) as u64);
+                time += pause.saturating_sub(phase) + TRANSFER_TIME;
+                control.record_transfer(LENGTH, origin + start, origin + time);
+                transfer_count += 1;
+            }
+            let running_time = time.mul_f64(1.0 - pause.div_duration_f64(PERIOD));
+            let share = (TRANSFER_TIME * transfer_count).div_duration_f64(running_time);
+            assert!(share > 0.75, "{pause:?}: {share}");
         }
-        let limit_mib = control.limit.unwrap_or(f64::MAX) / f64::from(1 << 20);
-        assert!(limit_mib > 100.0, "the limit is {limit_mib:.0} MiB a second");
     }
 }

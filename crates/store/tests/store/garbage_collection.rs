@@ -328,3 +328,33 @@ fn collection_keeps_unrelated_files_among_pins_and_leases() {
     store.collect_garbage(&GcOptions { lease_timeout, ..GcOptions::default() }).unwrap();
     paths.iter().for_each(|path| assert_eq!(process.read_file(path).unwrap(), b"text"));
 }
+
+#[test]
+fn deferred_segments_stay_until_the_next_collection_removes_them_without_copying() {
+    let process = SimulatedFileSystem::new(0);
+    let store = create_store(&process);
+    let [root, _garbage] = [0..40, 40..200].map(|it| put_tree(&store, create_leaves(it, 200_000)));
+    store.write_reference("head", &root).unwrap();
+    let old_segments = list_segments(&process);
+    let options = GcOptions { defer_removal: Some(&|_| Some(7)), ..GcOptions::inline() };
+
+    let first = store.collect_garbage(&options).unwrap();
+    assert!(first.copied_bytes > 0, "{first:?}");
+    assert_eq!(
+        (store.find_deferral_tag(), store.should_collect_garbage().unwrap()),
+        (Some(7), true)
+    );
+    // A slow copy has only the segments that it listed before the collection.
+    let copy = process.copy_disk(1);
+    for (path, _) in
+        list_segments(&copy).iter().filter(|it| old_segments.iter().all(|old| old.0 != it.0))
+    {
+        copy.remove_file(path).unwrap();
+    }
+    assert_eq!(read_leaves(&open_store(&copy), &root).unwrap().len(), 40);
+
+    let second = store.collect_garbage(&options).unwrap();
+    assert_eq!((second.copied_bytes, store.find_deferral_tag()), (0, None));
+    assert!(second.bytes_after < first.bytes_before / 2, "{second:?}");
+    assert_eq!(read_leaves(&open_store(&process), &root).unwrap().len(), 40);
+}

@@ -1,14 +1,17 @@
-//! Fetches the subtrees in which two trees differ, one level in each request.
+//! Fetches the subtrees in which two trees differ, one level in each request, or reads them ahead.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use anabranch_store::ChunkHash;
+
 use super::Side;
 use crate::error::Result;
 use crate::fetch::create_child_query;
-use crate::node::Node;
+use crate::node::{Link, Node};
 use crate::node_store::{CachePolicy, NodeStore};
 use crate::paths::PathTarget;
+use crate::read_ahead::MAX_STARTED_READ_COUNT;
 
 /// The most subtrees of one side in a request, at first and at most. In between, it is the number of nodes
 /// that the diff has read, so a caller that stops early wastes little.
@@ -24,10 +27,14 @@ impl Side {
         frames.flat_map(|(node, index)| list_items(node, *index)).collect()
     }
 
-    fn is_next_subtree_absent(&self, nodes: &NodeStore) -> bool {
-        self.peek()
-            .is_some_and(|(node, index)| !node.is_leaf() && !nodes.has_node(&node.get_link(index)))
+    fn find_next_subtree(&self) -> Option<Link> {
+        self.peek().filter(|(node, _)| !node.is_leaf()).map(|(node, index)| node.get_link(index))
     }
+}
+
+/// Returns the subtrees that the `expanded` ones of `sides` read next.
+fn list_next_subtrees(sides: [&Side; 2], expanded: [bool; 2]) -> impl Iterator<Item = Link> {
+    (0..2).filter(move |&it| expanded[it]).filter_map(move |it| sides[it].find_next_subtree())
 }
 
 fn list_items(node: &Arc<Node>, first_index: usize) -> impl Iterator<Item = Item> + use<> {
@@ -42,11 +49,55 @@ pub(super) fn fetch_differences(
     expanded: [bool; 2],
 ) -> Result<()> {
     let Some(fetcher) = nodes.get_fetcher() else { return Ok(()) };
-    if !(0..2).any(|index| expanded[index] && sides[index].is_next_subtree_absent(nodes)) {
+    if list_next_subtrees(sides, expanded).all(|link| nodes.has_node(&link)) {
         return Ok(());
     }
     let node_count = sides[0].loaded_node_count + sides[1].loaded_node_count;
     let window_length = node_count.clamp(WINDOW_LENGTHS.0, WINDOW_LENGTHS.1);
+    visit_differences(nodes, sides, window_length, |items| {
+        let absent = items.filter(|(node, index)| !nodes.has_node(&node.get_link(*index)));
+        let queries = Vec::from_iter(
+            absent.map(|(node, index)| create_child_query(node, *index, PathTarget::Node)),
+        );
+        Ok(fetcher.fetch_paths(&queries)?)
+    })
+}
+
+/// If one of the `expanded` sides has to read a subtree that is not in `started`, starts the reads of the
+/// next differing subtrees of `sides`, which then replace `started`.
+pub(super) fn start_difference_reads(
+    nodes: &NodeStore,
+    sides: [&Side; 2],
+    expanded: [bool; 2],
+    started: &mut Vec<ChunkHash>,
+) -> Result<()> {
+    let needs_read = |link: &Link, started: &[ChunkHash]| {
+        nodes.find_loaded_node(link).is_none() && !started.contains(&link.hash)
+    };
+    if !nodes.has_read_ahead()
+        || !list_next_subtrees(sides, expanded).any(|link| needs_read(&link, started))
+    {
+        return Ok(());
+    }
+    started.clear();
+    visit_differences(nodes, sides, MAX_STARTED_READ_COUNT / 2, |items| {
+        for link in items.map(|(node, index)| node.get_link(*index)) {
+            if needs_read(&link, started) {
+                nodes.get_chunk_store().start_read(&link.hash);
+                started.push(link.hash);
+            }
+        }
+        Ok(())
+    })
+}
+
+/// Calls `visit` with the next `window_length` differing subtrees of each side, once for each level.
+fn visit_differences(
+    nodes: &NodeStore,
+    sides: [&Side; 2],
+    window_length: usize,
+    mut visit: impl FnMut(&mut dyn Iterator<Item = &Item>) -> Result<()>,
+) -> Result<()> {
     let get_hash = |(node, index): &Item| node.get_link(*index).hash;
     let mut items = sides.map(Side::list_subtrees);
     loop {
@@ -56,12 +107,7 @@ pub(super) fn fetch_differences(
             items.retain(|item| !other_hashes.contains(&get_hash(item)));
             items.truncate(window_length);
         }
-        let absent =
-            items.iter().flatten().filter(|(node, index)| !nodes.has_node(&node.get_link(*index)));
-        let queries = Vec::from_iter(
-            absent.map(|(node, index)| create_child_query(node, *index, PathTarget::Node)),
-        );
-        fetcher.fetch_paths(&queries)?;
+        visit(&mut items.iter().flatten())?;
         if items.iter().flatten().all(|(node, _)| node.level() == 1) {
             return Ok(());
         }
@@ -70,7 +116,11 @@ pub(super) fn fetch_differences(
                 match node.level() {
                     1 => items.push((node, index)),
                     // A reply can omit any node but the first.
-                    _ if !nodes.has_node(&node.get_link(index)) => return Ok(()),
+                    _ if nodes.get_fetcher().is_some()
+                        && !nodes.has_node(&node.get_link(index)) =>
+                    {
+                        return Ok(());
+                    }
                     _ => items.extend(list_items(
                         &nodes.load_child(&node, index, CachePolicy::Insert)?,
                         0,

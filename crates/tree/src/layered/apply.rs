@@ -1,4 +1,4 @@
-//! Edits of a layered tree, and the policy that merges its deltas. `journal/deltas.md` has the
+//! Edits of a layered tree, and the policy that merges its deltas. `journal/decisions/deltas.md` has the
 //! measurements behind the constants.
 
 use std::sync::Arc;

@@ -28,7 +28,7 @@ use crate::node::{FORMAT_VERSION, HEADER_LENGTH};
 use crate::node_store::{NodeStore, remove_repeats};
 
 /// The size at which a block or a pack ends. A smaller one means more chunks to write, and a larger
-/// one more bytes to read for one key. See `journal/deltas.md`.
+/// one more bytes to read for one key. See `journal/decisions/deltas.md`.
 pub(super) const BLOCK_SIZE: usize = 32 << 10;
 /// From this many packs on, the thread pool hashes and compresses them. One merge creates fewer.
 pub(crate) const PARALLEL_PACK_COUNT: usize = 64;

@@ -8,5 +8,6 @@ mod layered;
 mod model;
 mod paths;
 mod persistence;
+mod read_ahead;
 mod resume;
 mod support;

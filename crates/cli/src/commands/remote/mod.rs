@@ -66,7 +66,7 @@ enum Action {
         #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
         inactive_for: Duration,
     },
-    /// Refuse all pushes to the database as unavailable
+    /// Refuse pushes, upgrades, retirements and changes of branches as unavailable
     Freeze,
     /// Accept pushes again
     Unfreeze,

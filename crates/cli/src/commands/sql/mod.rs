@@ -60,7 +60,7 @@ pub struct Arguments {
     /// What the sync does if rows conflict [default: stop]
     #[arg(long, value_name = "ACTION", requires = "sync", conflicts_with_all = ["push", "as_of"])]
     on_conflict: Option<ConflictAction>,
-    /// Discard everything with status 3 unless the first statement changes this many rows
+    /// Discard everything with status 3 unless the first write changes this many rows
     #[arg(long, value_name = "N")]
     expect_rows: Option<u64>,
     /// Read the rows of this commit or branch

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # `merge NAME` merges the revision that NAME denotes or fails, also after an attempt to create a branch `head` or `origin/main`.
-# Promise: command-line.md, a revision is `HEAD`, a branch or `REMOTE/BRANCH`; bad input gets a clear error (BRF-16).
+# Promise: command-line.md, a revision is `HEAD`, a branch or `REMOTE/BRANCH`; bad input gets a clear error.
 # Cause: create_branch accepts both names. check_out_branch reads `head` in any case as HEAD, and prefers a local branch to a remote one,
 # so both merges print "Already up to date". Git refuses `HEAD` as a name and warns that `origin/main` is ambiguous.
 . "$(dirname "$0")/../common.sh"

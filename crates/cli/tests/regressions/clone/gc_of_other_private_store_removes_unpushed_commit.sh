@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # `clone --store OTHER/.anabranch/store` is refused, or its collections keep the unpushed work of OTHER, also if OTHER has a `--store` itself.
-# Promise: guarantees.md, "Garbage collection removes nothing that a clone ... needs"; data that cannot be replaced is never lost (BRF-13).
+# Promise: guarantees.md, "Garbage collection removes nothing that a clone ... needs"; data that cannot be replaced is never lost.
 # Cause: register_complete_clone (client/src/storage/registration.rs) pins a clone in its own store only if it has no shared store. A private
 # store has no pin and no mark, so StoreKind::require and require_visible_owner accept it, and the second clone's `gc` removes all of its
 # chunks. The same commands are safe if OTHER has no `--store`, which is the control.

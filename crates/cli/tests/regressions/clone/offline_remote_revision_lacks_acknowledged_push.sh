@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # While the remote is down, `origin/main` has the commits that the remote acknowledged to this clone, or its use fails or warns.
-# Promise: a fault may cost time, but never a right answer (BRF-11); reads never silently return missing data. No page documents a fallback.
+# Promise: a fault may cost time, but never a right answer; reads never silently return missing data. No page documents a fallback.
 # Cause: RevisionReader::check_out_remote_branch (client/src/revisions/checkout.rs) replaces `unavailable` with the store's mirror, without
 # a warning. `push` does not advance that mirror. `merge origin/main` likewise prints "Already up to date" with status 0.
 . "$(dirname "$0")/../common.sh"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (MRG-15, merging.md#limits): `ours` is refused if a backfill has counted a retired delete.
+# Promise (merging.md#limits): `ours` is refused if a backfill has counted a retired delete.
 # It succeeds with a count of 0 if that migration also converts the row's key, and a second clone deleted the row after it.
 # Cause: find_delete_version stops at the key conversion, and returns the version of the newer delete. CONTROL=1 leaves the retirement out.
 . "$(dirname "$0")/../common.sh"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (BRF-11): an outage may cost time, but never a right answer. A variant of node_pause_changes_result_of_ours.
+# Promise: an outage may cost time, but never a right answer. A variant of node_pause_changes_result_of_ours.
 # Cause: `branch -D` calls record_pushed_commits, which stores commits in doubt as pushed. A settlement does not remove them.
 # CONTROL=1 leaves out the outage.
 . "$(dirname "$0")/../common.sh"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (MRG-3, merging.md#rules): a new child conflicts with another row that takes its parent's UNIQUE value.
+# Promise (merging.md#rules): a new child conflicts with another row that takes its parent's UNIQUE value.
 # Without a primary key, the child passes to that row if the update that gave the value to its parent was reverted.
 # Cause: keyless_parents.rs indexes no retracted updates. CONTROL=1 gives the table a primary key.
 . "$(dirname "$0")/../common.sh"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (merging.md#limits, MRG-9): a conflict that a later part removes is resolved, and theirs retracts only conflicting writes.
+# Promise (merging.md#limits): a conflict that a later part removes is resolved, and theirs retracts only conflicting writes.
 # Cause: resolve_interim_conflicts (43cce4c) gives the child its final reference in the first request, which lacks that parent.
 # The remote refuses that, and theirs retracts the new parent and its other children.
 # CONTROL=1 has a backlog that fits in one request.

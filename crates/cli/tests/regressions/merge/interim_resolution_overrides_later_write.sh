@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (merging.md#rules, MRG-1, MRG-21): MERGE LATEST takes the latest author's write, however a push is divided.
+# Promise (merging.md#rules): MERGE LATEST takes the latest author's write, however a push is divided.
 # Cause: resolve_interim_conflicts (43cce4c) writes the cell again in an automatic commit with the time of the sync. That write beats
 # another clone's edit that is later than all of the user's, and no conflict or resolution is reported.
 # CONTROL=1 has a backlog that fits in one request.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (merging.md#rules, MRG-3, MRG-16): concurrent writes to different columns merge, and none is lost silently.
+# Promise (merging.md#rules): concurrent writes to different columns merge, and none is lost silently.
 # Cause: for a MERGE SUM column, resolve_interim_conflicts (43cce4c) writes the whole row in its automatic commit. That beats another
 # clone's only edit of a MERGE LATEST cell which this clone never wrote. A cell without a rule gets a false conflict.
 # CONTROL=1 has a backlog that fits in one request.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (BRF-11): pausing a node may cost time, but never a right answer. The node pauses for 2 s during the sync of b, which succeeds.
+# Promise: pausing a node may cost time, but never a right answer. The node pauses for 2 s during the sync of b, which succeeds.
 # After the later `ours` of a, its own acknowledged assignment of the task to Bob is lost without an error.
 # Cause: a push whose first attempt got no answer stays in doubt after `Conflicted`. list_shared_commits counts its commits as pushed,
 # so `has_shared_commits` makes `ours` retract the losing writes, as a branch merge does.

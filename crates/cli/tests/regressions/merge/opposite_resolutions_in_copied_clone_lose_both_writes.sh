@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (MRG-3): no concurrent write is lost silently. A clone and its copy resolve an update against a delete in opposite ways.
+# Promise: no concurrent write is lost silently. A clone and its copy resolve an update against a delete in opposite ways.
 # Both syncs succeed, and the row has the value from before both writes, which neither side chose.
 # Cause: the unpushed commits of a copy are in doubt because the original has them too. The pull settles
 # them, so they count as private, neither resolution confirms its winner, and the two retractions merge.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (MRG-3, merging.md#resolving): opposite resolutions conflict. A clone and its copy resolve an update against a delete in opposite ways.
+# Promise (merging.md#resolving): opposite resolutions conflict. A clone and its copy resolve an update against a delete in opposite ways.
 # If the copy has pulled once before, both syncs succeed, and the row has the value from before both writes.
 # Cause: the first pull of a copy settles its inherited commits, so both clones resolve them as private commits.
 # OUTAGE=1 adds an unanswered push of the original, which hid the bug before a390baef. CONTROL=1 leaves out the first pull.

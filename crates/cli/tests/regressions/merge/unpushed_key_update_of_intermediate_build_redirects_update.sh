@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# An unpushed renumbering by the build f550863, which stored it as plain updates, conflicts with a concurrent write to one of its rows.
-# Cause: its commit equals one of release 0.2.0 that exchanges cells. CONTROL=1 makes the same commit after the upgrade.
+# An unpushed renumbering by the build f550863, which merged it cell by cell, conflicts with a concurrent write to one of its rows.
+# CONTROL=1 makes the same commit after the upgrade.
 released_binary=$(realpath -m "$(dirname "${ANABRANCH_RELEASED_BINARY:-absent}")/../f550863/anabranch")
 . "$(dirname "$0")/../common.sh"
 [ -x "$released_binary" ] || { echo "requires f550863 beside ANABRANCH_RELEASED_BINARY"; exit 77; }

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (MRG-3, MRG-9): the loss of node_pause_changes_result_of_ours, without a fault. Clone b only has a second, unused local branch.
+# Promise: the loss of node_pause_changes_result_of_ours, without a fault. Clone b only has a second, unused local branch.
 # After the later `ours` of a, its own acknowledged assignment of the task to Bob is lost without an error.
 # Cause: any saved branch sets `has_unmerged_writes`, so `ours` retracts the losing writes as it does for shared commits.
 # CONTROL=1 leaves out the branch.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (docs/migrations.md#irreproducible-migrations, BRF-2): the stored rows of a published migration are final, and it is never computed again.
+# Promise (docs/upgrading.md#irreproducible-migrations): the stored rows of a published migration are final, and it is never computed again.
 # After the release upgrade, a branch runs `migrate --from-branch main` (or with SOURCE=files, `migrate --from DIRECTORY`) and `merge origin/main`.
 # Both succeed without a warning, and the branch has other rows than main although it has no commit of its own.
 # Cause: require_reproducible (client/src/upgrade/mod.rs) asks the remote only for REMOTE/BRANCH, and the local main still holds the run of the

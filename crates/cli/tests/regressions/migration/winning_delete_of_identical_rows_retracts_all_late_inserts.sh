@@ -8,4 +8,4 @@ commit_sql a "DELETE FROM events"
 [ -n "${CONTROL:-}" ] || commit_sql b "DELETE FROM events"
 commit_sql c "$(render_series 50) INSERT INTO events SELECT 'c' || i, 'ping' FROM series"
 for clone in b c; do run_command $clone migrate; run_command $clone sync; done
-assert_one_of "$(get_outcome a sync --on-conflict ours): $(query_remote "SELECT count(*) FROM events")" "ok: 50" "conflict: 50"
+assert_one_of "$(get_outcome a sync --on-conflict ours): $(query_remote "SELECT count(*) FROM events")" "ok: 50" "conflict: $((50 + 2 * ${CONTROL:-0}))"

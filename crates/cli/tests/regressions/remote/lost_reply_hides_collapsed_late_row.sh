@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (CHANGELOG, BRF-11): `push` and `sync` list the late rows that `ON DUPLICATE COLLAPSE` drops, also if one reply is lost.
+# Promise (CHANGELOG): `push` and `sync` list the late rows that `ON DUPLICATE COLLAPSE` drops, also if one reply is lost.
 # CONTROL=1 loses no reply.
 script_directory=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../common.sh"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (BRF-13): a recovery loses no confirmed row. In the order newest, oldest, middle, a child disappears if the middle part
+# Promise: a recovery loses no confirmed row. In the order newest, oldest, middle, a child disappears if the middle part
 # changed its parent's key before a migration and the newest part added another child.
 # The cause was not determined.
 # CONTROL=1 recovers from the oldest to the newest.

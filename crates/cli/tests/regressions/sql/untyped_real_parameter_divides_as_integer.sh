@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (docs/postgresql.md, "Syntax"): a parameter gives PostgreSQL's result, is refused, or is a listed difference.
+# Promise (docs/postgresql.md, "Differences"): a parameter gives PostgreSQL's result, is refused, or is a listed difference.
 # pg8000 sends the float 100.0 as the untyped text "100.0". `$1 * done / total` then divides integers and stores 42.0 in a REAL column,
 # where the literal 100.0 gives 42.857. PostgreSQL refuses "100.0" for an integer parameter.
 # Cause: infer_arithmetic (frontend/src/typing/operations.rs) makes the parameter INTEGER, and WireType::parse_text (pgwire/src/values.rs)

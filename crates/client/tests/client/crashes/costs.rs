@@ -49,8 +49,8 @@ fn small_commit_and_its_sync_make_few_file_operations() {
         assert_eq!((commit.write_count, commit.sync_count), (2, 1), "{commit:?}");
         assert!(commit.state_read_count <= 12 && commit.segment_listing_count <= 2, "{commit:?}");
         assert!(commit.operation_count <= 70, "{commit:?}");
-        // The pulled entry, and the state.
-        assert_eq!(sync.sync_count, 2, "{sync:?}");
+        // The state, and the pulled entry unless the state file holds it.
+        assert_eq!(sync.sync_count, 2 - u64::from(remote.keeps_tails), "{sync:?}");
         assert!(sync.state_read_count <= 12 && sync.segment_listing_count <= 8, "{sync:?}");
         assert!(sync.operation_count <= 150, "{sync:?}");
     });

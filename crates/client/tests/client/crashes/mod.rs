@@ -6,6 +6,7 @@ mod host;
 mod identity;
 mod interleavings;
 mod lazy_clones;
+mod low_disk;
 mod missed_history;
 mod pauses;
 mod push_marks;
@@ -334,7 +335,8 @@ fn lease_adds_no_sync_to_a_read_a_commit_or_a_pull() {
             host.process.get_sync_count()
         };
         assert_eq!(count_syncs(|clone| _ = clone.query("SELECT * FROM issues")), 0);
-        assert_eq!(count_syncs(|clone| _ = clone.try_pull().unwrap()), 2);
+        let pull_sync_count = 2 - u64::from(remote.keeps_tails);
+        assert_eq!(count_syncs(|clone| _ = clone.try_pull().unwrap()), pull_sync_count);
         assert_eq!(count_syncs(|clone| _ = clone.commit_sql(INCREMENT)), 1);
     });
 }

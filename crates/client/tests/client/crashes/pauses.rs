@@ -92,7 +92,12 @@ fn paused_pull_makes_only_the_first_later_sync_wait() {
     let mut counts = [0; 3];
     run_while_paused(&host, 1, pull, || counts.fill_with(count_sync_operations)).unwrap();
     let has_waited = counts.map(|count| count > idle_count + 30);
-    assert_eq!(has_waited, [true, false, false], "{counts:?} operations, and {idle_count} idle");
+    // Beside a fetch daemon, a short sync takes no lock of the mirror.
+    assert_eq!(
+        has_waited,
+        [!remote.keeps_tails, false, false],
+        "{counts:?} operations, and {idle_count} idle"
+    );
     assert_eq!(host.open_clone(NEIGHBOR).unwrap().query("SELECT view_count FROM issues"), "5, 5");
 }
 

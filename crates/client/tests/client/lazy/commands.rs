@@ -13,7 +13,8 @@ use anabranch_server::{Limits, back_up_database};
 use super::{MIGRATIONS, create_lazy_clone, format_rows, remove_cache, start_remote};
 use crate::backups::restore_backup;
 use crate::support::{
-    Remote, SWITCH, TestClone, assert_converged, assert_fails, measure_directory, start_node,
+    Remote, SWITCH, TestClone, assert_converged, assert_fails, copy_directory, measure_directory,
+    start_node,
 };
 
 const SCAN: &str = "SELECT count(*), sum(length(body)), sum(view_count) FROM issues";
@@ -325,5 +326,49 @@ fn statement_on_an_expired_root_fails_until_a_sync_which_delivers_all_work() {
             "SELECT sum(view_count), sum(title = 'ours'), sum(title = 'theirs') FROM issues"
         ),
         "12000|1|1199"
+    );
+}
+
+#[test]
+fn restricted_token_reads_the_history_of_a_row_of_a_bulk_commit() {
+    let remote = start_remote(20_000).with_restricted_token();
+    let clone = create_lazy_clone(&remote, "agent");
+    let revisions = clone.read_row_history(None, "issues", &["3005"]).unwrap();
+    let revisions = Vec::from_iter(revisions.map(|it| format!("{:?}", it.unwrap().difference)));
+    assert!(revisions.len() == 1 && revisions[0].contains("issue 3005"), "{revisions:?}");
+}
+
+#[test]
+fn miss_in_a_deleted_database_is_not_worth_repeating() {
+    let remote = start_remote(6000);
+    let (clone, admin) =
+        (create_lazy_clone(&remote, "agent"), remote.cluster.create_client("tracker"));
+    admin.delete_database(admin.get_database_status().unwrap().id).unwrap();
+    assert_fails(clone.connect_sql().unwrap().query(SCAN, &[]), ErrorCode::RootExpired);
+}
+
+#[test]
+fn copy_with_pending_work_needs_no_fetch_to_commit_and_push() {
+    let remote = start_remote(6000).with_restricted_token();
+    let writer = remote.open_clone("founder", remote.get_options());
+    for id in 1..=60 {
+        writer.commit_sql(&format!("UPDATE issues SET title = 'earlier' WHERE id = {id}"));
+        writer.sync();
+    }
+    let clone = create_lazy_clone(&remote, "agent");
+    clone.commit_sql("UPDATE issues SET view_count = view_count + 1 WHERE id = 2000");
+    clone.run_sql("UPDATE issues SET view_count = view_count + 2 WHERE id = 4000");
+    remove_cache(&clone);
+    copy_directory(&remote.get_path("agent"), &remote.get_path("copy"));
+
+    let copy = open_without_fetches(&remote, "copy");
+    copy.commit("edit").unwrap().unwrap();
+    copy.push(PushOptions::default()).unwrap();
+    clone.commit("edit").unwrap().unwrap();
+    clone.sync();
+    writer.sync();
+    assert_eq!(
+        writer.query("SELECT id, view_count FROM issues WHERE view_count > 0"),
+        "2000|1, 4000|2"
     );
 }

@@ -1,8 +1,9 @@
 //! The requests and the bytes of a lazy clone's operations.
 
 use anabranch_client::{ConflictPolicy, ErrorCode, MigrationSource, Side};
+use anabranch_server::testing::TestCluster;
 
-use super::{create_lazy_clone, remove_cache, start_remote};
+use super::{MIGRATIONS, create_lazy_clone, format_rows, remove_cache, start_remote};
 use crate::support::{Remote, SWITCH, TestClone, assert_converged, assert_fails};
 
 /// The commits before the clone is created.
@@ -113,7 +114,7 @@ fn measure_operations(row_count: usize, backlog: usize) -> Vec<(&'static str, Co
 }
 
 /// The operations whose bytes are expected to grow more than 1.5 times, which misses the goal. See
-/// `journal/lazy-clone-costs.md`.
+/// `journal/decisions/lazy-clone-costs.md`.
 const EXPECTED_FAILURES: [&str; 3] = ["commit", "conflict", "upgrade"];
 
 #[test]
@@ -220,4 +221,15 @@ fn clone_with_a_long_backlog_resolves_its_conflict_before_it_migrates() {
     assert!(clones.iter().all(|clone| read_total_cost(clone).request_count < 200));
     assert_converged(&remote, &[manual, unattended, &writer]);
     assert_eq!(writer.query("SELECT title FROM issues WHERE id IN (2, 4)"), "theirs, ours");
+}
+
+#[test]
+fn first_push_goes_to_the_leader_whichever_node_has_served_the_clone() {
+    let remote = Remote::start_on(TestCluster::start(3), &MIGRATIONS, &format_rows(100));
+    for id in 1..=12 {
+        let name = format!("agent-{id}");
+        let clone = create_lazy_clone(&remote, &name);
+        clone.commit_sql(&format!("UPDATE issues SET title = 'edited' WHERE id = {id}"));
+        assert_eq!(measure_cost(&remote, &name, |clone| drop(clone.sync())).request_count, 1);
+    }
 }

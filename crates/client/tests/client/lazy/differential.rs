@@ -284,7 +284,7 @@ const IN_DOUBT: &str = "in doubt";
 
 fn run_history(seed: u64) -> Result<crate::model::Counts, String> {
     let (mut random, mut counts) = (StdRng::seed_from_u64(seed), crate::model::Counts::new());
-    let remotes = [start_remote(ROW_COUNT), start_remote(ROW_COUNT)];
+    let remotes = [start_remote(ROW_COUNT), start_remote(ROW_COUNT).with_restricted_token()];
     let [full_remote, lazy_remote] = &remotes;
     let full_clones = CLONE_NAMES.map(|name| full_remote.create_clone(name));
     drop(CLONE_NAMES.map(|name| create_lazy_clone(lazy_remote, name)));

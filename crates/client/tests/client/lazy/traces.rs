@@ -4,7 +4,7 @@ use anabranch_client::{Credentials, Options};
 use anabranch_protocol::{Role, TokenRestrictions};
 
 use super::{create_lazy_clone, remove_cache, start_remote};
-use crate::support::{Remote, TestClone};
+use crate::support::{Remote, SWITCH, TestClone};
 
 const JOIN: &str =
     "SELECT count(*), max(issues.title) FROM comments JOIN issues ON issues.id = issue_id
@@ -39,6 +39,24 @@ fn join_and_script_take_few_requests_also_with_a_token_for_one_database() {
                       UPDATE comments SET issue_id = 25000 WHERE id = 15000";
         assert_eq!(measure_requests(&remote, options, |it| it.run_sql(script)).0, 1);
     }
+}
+
+#[test]
+fn trace_of_a_script_has_the_lineage_that_its_commit_reads() {
+    let remote = start_remote(30_000);
+    let writer = remote.open_clone("founder", remote.get_options());
+    writer.migrate_to(3);
+    writer.push(SWITCH).unwrap();
+    let clone = create_lazy_clone(&remote, "agent");
+    let script = "UPDATE issues SET title = 'edited' WHERE id = 20000;
+                  UPDATE events SET kind = 'edited' WHERE issue_id = 20000";
+    assert_eq!(
+        measure_requests(&remote, remote.get_options(), |it| _ = it.commit_sql(script)).0,
+        1
+    );
+    clone.sync();
+    writer.sync();
+    assert_eq!(writer.query("SELECT issue_id FROM events WHERE kind = 'edited'"), "20000");
 }
 
 #[test]

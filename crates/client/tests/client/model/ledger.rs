@@ -225,7 +225,7 @@ impl Ledger {
     /// Returns whether `contents` has an insert of `row` that the rules merge with the concurrent `delete`.
     fn has_newer_row(&self, delete: &Write, row: &str, contents: &Contents) -> bool {
         contents.receipts.difference(&delete.seen).map(|id| &self.writes[id]).any(|insert| {
-            let mut seen = insert.seen.iter().map(|id| &self.writes[id]);
+            let mut seen = insert.seen.iter().filter_map(|id| self.writes.get(id));
             // A late delete merges with a delete of the same row, whose key can be in use again.
             let follows_delete = insert.newest_version > delete.version
                 && seen.any(|it| it.effect == Effect::Delete && it.row == row);

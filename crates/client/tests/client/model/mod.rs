@@ -1,5 +1,24 @@
 //! Drives real clones and a real node with every command that changes state, and checks what a user
-//! relies on. `docs/testing.md` lists the properties. A failing history is shortened and printed.
+//! relies on. A failing history is shortened and printed.
+//!
+//! A history has 60 commands on four clones, including claims, resets, branches, migrations, aborts
+//! and retirements. It checks that:
+//!
+//! - An acknowledged write is visible, unless a later write, a revert or a migration replaced it,
+//!   or a resolution listed it as discarded.
+//! - A reverted or discarded write is invisible, and no increment counts twice. Each cell that
+//!   `resolve --sql` assigns is a write of its own.
+//! - No discarded write belongs to the winning side, and each meets a write of the other side, a
+//!   migration, or another discarded write.
+//! - `theirs` wins every conflict of a sync. It also wins those of a branch merge, unless a version
+//!   is retired.
+//! - An unrelated migration at a random step changes neither the rows nor the conflicts. Some
+//!   histories are expected to fail this check.
+//! - Following the hints of the errors leads every clone to the remote's rows.
+//!
+//! The open failures have seeds in `EXPECTED_FAILURES`. The default run leaves those out, and
+//! another test asserts that they still fail. A history ends at its first failure. No model
+//! requires an update that its author overwrote or deleted before the commit.
 
 mod action;
 mod commands;
@@ -8,6 +27,7 @@ mod fixed_histories;
 mod fleet;
 pub mod lazy;
 mod ledger;
+mod reused_keys;
 mod schema;
 pub mod seeds;
 mod tokens;
@@ -42,6 +62,7 @@ const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (2126, "choice_discards_identical_insert_of_disputed_key", "wrong event count"),
     (2350, "model_confuses_restored_row_with_deleted_reinsert", "update of a deleted row"),
     (2400, "model_ignores_statement_on_counter", "visible loser of a conflict"),
+    (100278, "undone_delete_keeps_reverted_insert", "an unrelated migration changes the rows"),
 ];
 
 fn run_plan(plan: &Plan) -> Result<Outcome, String> {
@@ -101,7 +122,8 @@ fn commands_that_need_a_hint_or_met_a_fixed_bug_pass() {
     run_seeds(
         vec![
             113, 141, 160, 177, 299, 303, 355, 447, 823, 908, 952, 1101, 1184, 1324, 1372, 1392,
-            1435, 1726, 1834, 1855, 1865, 1932, 2051, 2123, 2571, 3179, 3676,
+            1435, 1726, 1834, 1855, 1865, 1932, 2051, 2123, 2571, 3179, 3676, 100650, 100804,
+            101219,
         ],
         |seed| run_plans(&create_plans(seed)),
     );

@@ -71,17 +71,20 @@ fn the_branch_of_a_lazy_clone_has_the_rows_of_its_undeliverable_commits() {
     publish_version(&admin, 2);
     assert!(try_retire(&remote, true));
     let migrate = || clone.migrate(anabranch_client::MigrationSource::Remote, None);
-    assert_eq!(list_reported_commits(migrate()), [id]);
+    let reported = list_reported_commits(migrate());
+    assert_eq!((reported.len(), reported[0]), (2, id));
     assert_eq!(migrate().unwrap().schema_version, SchemaVersion(2));
     insert_note(&clone, "later");
     clone.sync();
     assert_eq!(remote.create_clone("reader").query(SELECT_NOTES), "later");
     assert_eq!(clone.query_at("retired-version-1", SELECT_NOTES), "committed, uncommitted");
-    let mut rows = Vec::new();
-    let visit = &mut |row| {
-        rows.push(format!("{row:?}"));
-        Ok(())
-    };
-    clone.show(&id.to_string(), visit).unwrap();
-    assert!(rows.len() == 1 && rows[0].contains("committed"), "{rows:?}");
+    for (id, expected) in std::iter::zip(reported, ["\"committed", "uncommitted"]) {
+        let mut rows = Vec::new();
+        let visit = &mut |row| {
+            rows.push(format!("{row:?}"));
+            Ok(())
+        };
+        clone.show(&id.to_string(), visit).unwrap();
+        assert!(rows.len() == 1 && rows[0].contains(expected), "{rows:?}");
+    }
 }

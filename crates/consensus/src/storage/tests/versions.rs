@@ -46,7 +46,7 @@ async fn version_1_is_read_and_continued_in_a_new_segment() {
     log.close();
     assert_eq!(count_entries(&config), Ok(5));
     let versions = list_segment_paths(&config).into_iter().map(|path| fs::read(path).unwrap()[8]);
-    assert_eq!(versions.collect::<Vec<_>>(), [1, 3]);
+    assert_eq!(versions.collect::<Vec<_>>(), [1, 4]);
 }
 
 #[test]

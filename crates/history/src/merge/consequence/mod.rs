@@ -3,7 +3,7 @@
 //! A *consequence* is a written row that the migration drops, or a row that no late commit wrote and
 //! that the migration now removes or rekeys. Like the check of claims, this decides only whether
 //! commits are accepted. It changes no row, so the contents stay a function of the set of commits.
-//! `journal/late-commit-consequences.md` has the reasons.
+//! `journal/decisions/late-commit-consequences.md` has the reasons.
 
 mod acceptances;
 mod bystanders;

@@ -104,6 +104,7 @@ impl KeyCheck<'_> {
         let end_position = self.rows.reader.branch.end_position;
         if exists_in(&|stamp| stamp.position < end_position)
             && !(needs_base_row && self.is_base_changed(violation.depends_on_base)?)
+            && !self.has_new_source(violation)?
         {
             return Ok(true);
         }
@@ -118,7 +119,50 @@ impl KeyCheck<'_> {
         Ok(merged.any(|commit| {
             exists_in(&|stamp| commit.includes(stamp))
                 && (!needs_base_row || self.rows.has_all_older_writes(commit))
-        }) && !self.rows.has_graft(violation.witnesses.iter().map(|it| it.stamp))?)
+        }) && !self.rows.has_graft(violation.witnesses.iter().map(|it| it.stamp))?
+            && !self.has_omitted_cause(violation)?)
+    }
+
+    /// Returns whether `violation` concerns the identity of the base row, and this merge has derived that
+    /// row from another source. Both can be equal in every cell.
+    fn has_new_source(&self, violation: &Violation) -> Result<bool> {
+        let (rows, WriteTarget { version, row, .. }) = (self.rows, &self.key);
+        let is_of_identity = violation.depends_on_base && violation.rule == Rule::DifferentRows;
+        let previous = rows.reader.refreshed_branch.as_ref();
+        let Some(branch) = previous.filter(|it| is_of_identity && *version <= it.get_version())
+        else {
+            return Ok(false);
+        };
+        Ok(rows.list_exact_sources(*version, row)?
+            != RowMerger { branch, ..*rows }.list_exact_sources(*version, row)?)
+    }
+
+    /// Returns whether a witness of `violation` had an undeliverable write to a source of the base row.
+    /// The log that has accepted it then had another base.
+    fn has_omitted_cause(&self, violation: &Violation) -> Result<bool> {
+        let is_source =
+            |it: &&WriteTarget| violation.depends_on_base && it.version < self.key.version;
+        for WriteTarget { version, row, .. } in violation.causes.iter().filter(is_source) {
+            let position = self.rows.branch.get_first_position(SchemaVersion(version.0 + 1));
+            for (graft, _) in self.rows.reader.list_omitted_writes(*version, row, position)? {
+                if violation.witnesses.iter().any(|it| it.stamp.descends_from(&graft)) {
+                    return Ok(true);
+                }
+            }
+        }
+        // Without lineage, any graft may have freed the key of an insert that cannot join the base row.
+        let is_colliding = |it: &TargetWrite| {
+            violation.witnesses.iter().any(|witness| witness.stamp == it.get_stamp())
+                && !it.write.has_base_row()
+                && self.base.is_some_and(|(row, _)| !self.is_equal_insert(it.write, row))
+        };
+        Ok(violation.depends_on_base
+            && self.key_writes.iter().any(is_colliding)
+            && self.rows.get_lineage().has_retired_lineage(&self.key.row)?
+            && self
+                .rows
+                .reader
+                .has_grafts(self.rows.branch.get_first_position(SchemaVersion(2)))?)
     }
 
     /// Returns whether this merge has added or removed the base row or, with `compares_cells`, changed it.
@@ -144,11 +188,20 @@ impl RowMerger<'_> {
         history: &KeyHistory,
     ) -> Result<bool> {
         let (reader, stamp) = (self.reader, &write.stamp);
-        let read_source = |origin: &Origin| {
-            let version = SchemaVersion(origin.version.0 - 1);
-            self.get_writes().read_key(version, &origin.source, stamp.ancestors.get_prefix())
-        };
-        let sources: Vec<_> = write.list_origins().map(read_source).collect::<Result<_>>()?;
+        let mut sources = Vec::new();
+        for Origin { version, source, .. } in write.list_origins() {
+            // A migration that keeps the keys of a table leaves no origin.
+            for version in (1..version.0).rev().map(SchemaVersion) {
+                let (writes, history, branch) = (self.get_writes(), self.history, self.branch);
+                if history.get_schema(branch, version)?.get_table(source.table).is_none() {
+                    break;
+                }
+                sources.push(writes.read_key(version, source, stamp.ancestors.get_prefix())?);
+                if !history.get_record(branch, version)?.lineage_map.is_identity(source.table) {
+                    break;
+                }
+            }
+        }
         let has_same_writes = |has_seen: &dyn Fn(&Stamp) -> bool| {
             let older =
                 sources.iter().flat_map(|it| &it.amended).filter(|it| it.is_replacing_row());

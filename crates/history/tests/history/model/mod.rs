@@ -30,7 +30,7 @@ use itertools::Itertools;
 use self::generator::{Generator, Mix};
 use self::world::{Statistics, World};
 
-/// The histories that `journal/bug-open-oracle-histories.md` describes, each with the kind of its failure.
+/// The histories that `journal/bugs/open/oracle-histories.md` describes, each with the kind of its failure.
 const EXPECTED_FAILURES: &[(Mix, u64, &str)] = &[
     (Mix::HOSTILE, 2200, "the engine has a false Migration conflict in a reordered log"),
     (Mix::HOSTILE, 2548, "Ours cannot win a pull although it has the newest version"),
@@ -60,7 +60,8 @@ macro_rules! pin_histories {
         $(#[$attribute])*
         fn $name() {
             let (world, message) = super::run_steps($seed, &super::Mix::$mix, &$steps);
-            assert_eq!(message, None, "{}", world.trace.join("\n"));
+            println!("{}", world.trace.join("\n"));
+            assert_eq!(message, None);
         }
     )*};
 }

@@ -59,6 +59,8 @@ super::pin_histories! {
         LATE_MOVES 19397 [4, 6, 10, 11, 12, 19, 25, 27, 33];
     retraction_of_a_late_delete_exposes_a_move:
         LATE_MOVES 15095 [9, 11, 19, 21, 40, 46, 47];
+    retraction_of_a_delete_two_versions_earlier_exposes_a_move:
+        LATE_MOVES 501698 [1, 3, 4, 6, 13, 14, 32];
     cleanup_drops_a_row_that_a_late_commit_has_only_moved:
         LATE_MOVES 16510 [0, 4, 9];
     merged_log_does_not_accept_a_reference_that_its_base_lacked:
@@ -141,6 +143,8 @@ super::pin_histories! {
         HOSTILE 409729 [7, 11, 16];
     cleanup_drops_an_equal_reinsert_whose_parent_has_another_key:
         HOSTILE 71452 [3, 13, 19, 26, 35, 37, 38, 44, 48];
+    insert_does_not_join_an_equal_row_that_replaces_a_late_insert:
+        HOSTILE 560107 [4, 6, 15, 17, 22, 38];
     insert_does_not_join_a_row_whose_older_delete_is_discarded:
         HOSTILE 75029 [0, 1, 2, 3, 4, 12, 13, 18, 19, 20, 21, 24, 25, 26, 28, 32, 33, 34, 35, 37];
 }

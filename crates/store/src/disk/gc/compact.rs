@@ -82,10 +82,10 @@ impl DiskStore {
             synced_bytes: 0,
         };
         let mut copied = Vec::new();
-        let total_bytes: u64 = victims.iter().map(|victim| victim.live_bytes).sum();
+        // Each batch may have to wait for its removal, so those batches are as large as the disk allows.
         let available = self.shared.file_system.get_free_bytes(self.directory());
-        let delay_removal =
-            options.delay_removal.filter(|_| total_bytes <= available.unwrap_or(u64::MAX) / 2);
+        let batch_bytes =
+            options.defer_removal.map_or(BATCH_BYTES, |_| available.unwrap_or(u64::MAX) / 2);
         for (index, victim) in victims.iter().enumerate() {
             // The margin covers the new index and the error of the estimate.
             let required_bytes = victim.live_bytes + victim.live_bytes / 8;
@@ -96,13 +96,16 @@ impl DiskStore {
                 copied.push(*victim);
             }
             let copied_bytes: u64 = copied.iter().map(|victim| victim.live_bytes).sum();
-            let is_batch_full = copied_bytes >= BATCH_BYTES && delay_removal.is_none();
-            if copied_bytes == 0 || is_batch_full || index + 1 == victims.len() {
+            if copied_bytes == 0 || copied_bytes >= batch_bytes || index + 1 == victims.len() {
                 copier.writer.sync()?;
-                if let Some(delay_removal) = delay_removal.filter(|_| copied_bytes > 0) {
-                    delay_removal(report.live_bytes);
-                }
                 let names: Vec<_> = copied.iter().map(|victim| victim.segment.name).collect();
+                if copied_bytes > 0
+                    && let Some(tag) = options.defer_removal.and_then(|it| it(report.live_bytes))
+                {
+                    self.write_deferral(tag, &names)?;
+                    self.request_garbage_collection()?;
+                    break;
+                }
                 let inventory_lock = self.remove_from_inventory(&names)?;
                 report.removed_segment_count += copied.len();
                 for victim in copied.drain(..) {

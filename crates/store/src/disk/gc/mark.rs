@@ -53,10 +53,12 @@ impl SegmentMarks {
     }
 }
 
-/// Traces the chunks of `segments` depth-first from `roots`.
+/// Traces the chunks of `segments` depth-first from `roots`. An earlier collection has `copied` the live
+/// records of some segments.
 pub fn mark_reachable(
     segments: &[Arc<Segment>],
     condemned: &[SegmentName],
+    copied: &[SegmentName],
     roots: Vec<ChunkHash>,
     options: &GcOptions<'_>,
 ) -> Result<Vec<SegmentMarks>> {
@@ -81,7 +83,7 @@ pub fn mark_reachable(
     for (index, SegmentMarks { segment, is_unreliable, .. }) in marks.iter().enumerate() {
         order.push((
             is_unreliable.then(|| !condemned.contains(&segment.name)),
-            segment.name,
+            (copied.contains(&segment.name), segment.name),
             index,
         ));
     }
@@ -90,6 +92,7 @@ pub fn mark_reachable(
     let (mut candidates, mut matches) = (Vec::new(), Vec::new());
     while let Some(hash) = pending.pop() {
         let key = IndexKey::new(&hash);
+        std::hint::black_box(segments.iter().fold(0, |sum, it| sum ^ it.load_first_slot(key)));
         matches.clear();
         for &(_, _, index) in &order {
             segments[index].find_candidates(key, &mut candidates)?;

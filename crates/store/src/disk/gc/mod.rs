@@ -11,6 +11,7 @@
 //! A collector that dies at any point leaves nothing to undo.
 
 mod compact;
+mod deferral;
 mod free;
 mod mark;
 mod roots;
@@ -59,7 +60,7 @@ pub struct GcOptions<'a> {
     /// Only estimates the result, and changes nothing.
     pub dry_run: bool,
     /// Rewrites every condemned segment, not only those that are mostly dead. It gives the smallest
-    /// store, but copies all live data, so it suits an explicit request (`journal/garbage-collection.md`).
+    /// store, but copies all live data, so it suits an explicit request (`journal/decisions/garbage-collection.md`).
     pub is_exhaustive: bool,
     /// How long an unused [`Lease`](super::Lease) lasts if its holder is neither known to exist nor
     /// to be deleted. It is at most an hour while the free space is under half the store's size.
@@ -68,10 +69,10 @@ pub struct GcOptions<'a> {
     pub writer_timeout: Duration,
     /// How long to wait for another collection to end.
     pub collector_timeout: Duration,
-    /// Is called with the live bytes once the copies of all live records are durable, and before their
-    /// segments are removed. While it waits, a program that copies the directory finds every chunk. It
-    /// is not called if the disk lacks the space for all copies.
-    pub delay_removal: Option<&'a (dyn Fn(u64) + Sync)>,
+    /// Is called with the live bytes before the removal of segments whose live records were copied. If it
+    /// returns a tag, they are left to the next collection, which is due at once. Until then, a program that
+    /// copies the directory finds every chunk. See [`DiskStore::find_deferral_tag`].
+    pub defer_removal: Option<&'a (dyn Fn(u64) -> Option<u64> + Sync)>,
     /// Is called after segments have been removed, so that the caller can drop its views of them.
     pub release_views: Option<&'a (dyn Fn() + Sync)>,
     /// How long to wait for other views to close the removed segments, so that none of them has to
@@ -95,7 +96,7 @@ impl Default for GcOptions<'_> {
             lease_timeout: DEFAULT_LEASE_TIMEOUT,
             writer_timeout: Duration::from_secs(120),
             collector_timeout: Duration::ZERO,
-            delay_removal: None,
+            defer_removal: None,
             release_views: None,
             reader_timeout: Duration::ZERO,
             max_bytes_per_second: None,
@@ -273,10 +274,16 @@ impl DiskStore {
         report.removed_pin_count = leases.remove_ended_leases(options.dry_run)?;
         let roots = self.scan_roots(&leases, options)?;
         condemned.retain(|name| name.sequence >= roots.end_sequence);
-        let marks = mark::mark_reachable(&self.view.refresh()?, &condemned, roots.hashes, options)?;
+        let (segments, copied) = (self.view.refresh()?, self.list_deferred_segments());
+        let marks = mark::mark_reachable(&segments, &condemned, &copied, roots.hashes, options)?;
+        drop(segments);
         report.live_bytes = marks.iter().map(|marks| marks.live_bytes).sum();
         report.live_chunk_count = marks.iter().map(|marks| marks.live_count).sum();
-        let victims = compact::select_victims(&marks, &condemned, options.is_exhaustive);
+        let mut victims = compact::select_victims(&marks, &condemned, options.is_exhaustive);
+        // Copying again could leave segments behind again, and so make a collection due after every write.
+        if options.defer_removal.is_some() && !copied.is_empty() {
+            victims.retain(|victim| victim.live_count == 0);
+        }
         if options.dry_run {
             report.copied_bytes = victims.iter().map(|victim| victim.live_bytes).sum();
             report.removed_bytes = victims.iter().map(|victim| victim.total_bytes).sum();
@@ -288,6 +295,9 @@ impl DiskStore {
             return Ok(report);
         }
         report.removed_pin_count += self.remove_dead_pins()?;
+        if !copied.is_empty() {
+            self.clear_deferral()?;
+        }
         if !victims.is_empty() {
             leases.sync_removals()?;
             self.compact_segments(&marks, &victims, options, &mut report, removed)?;

@@ -10,7 +10,7 @@
 //! - A lease is removed before any chunk that it covers. A holder that finds its roots in its lease
 //!   knows that the store has their chunks; any other must check them.
 //!
-//! See `journal/leases.md`.
+//! See `journal/decisions/leases.md`.
 
 mod collection;
 

@@ -1,4 +1,4 @@
-//! Properties 1 to 5 of `docs/testing.md`, for the rows of one state and the events that it has.
+//! Properties 1 to 5 of the parent module, for the rows of one state and the events that it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 

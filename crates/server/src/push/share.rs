@@ -1,0 +1,23 @@
+//! The share of the recent pushes that have some property.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+const SCALE: u32 = 1 << 16;
+/// The average spans about this many pushes.
+const SPAN: u32 = 64;
+
+/// A moving average.
+#[derive(Default)]
+pub(crate) struct PushShare(AtomicU32);
+
+impl PushShare {
+    /// Concurrent calls may overwrite each other, which only loses samples.
+    pub fn record_push(&self, has_property: bool) {
+        let sum = self.0.load(Ordering::Relaxed) * (SPAN - 1) + u32::from(has_property) * SCALE;
+        self.0.store(sum / SPAN, Ordering::Relaxed);
+    }
+
+    pub fn get_fraction(&self) -> f64 {
+        f64::from(self.0.load(Ordering::Relaxed)) / f64::from(SCALE)
+    }
+}

@@ -1,41 +1,0 @@
-# A losing delete did not restore a child that it reached through a parent of the same commit
-
-## Who found it
-
-A model inferred it from the code, and a model tester reproduced it. Release 0.2.0 has it too.
-
-## How it showed
-
-One commit inserted an issue, moved an existing comment to it, and deleted the issue's project. When that delete lost, the project returned and the comment stayed deleted.
-Only the project's delete was listed.
-
-## Cause
-
-The operation log dropped each link whose row the commit had inserted. The comment's delete therefore looked like a direct one, and was an operation by itself.
-
-## Fix
-
-The log keeps those links, and a deleted row without a net write connects the cause of its delete with its actions. The comment returns to the issue that it had before the commit.
-Successive inserted rows can have one key, so each gets a name of its own when its statement's log is appended. Without that, two unrelated deletes would lose together.
-
-## Cost
-
-Appending a log to another looks up both rows of each link in the start's tree. Statements without a foreign key action do no more work.
-
-## What stays open
-
-A child that the commit of the delete has itself inserted stays as the action left it: absent after `CASCADE`, and without its reference after `SET NULL`.
-The commit has no write with the earlier state, so no amendment can restore it. That was silent, and is now listed: the delete records up to 1,000 such children,
-and a choice that discards it reports them. The rows below a listed row are not listed. A first version named a child by its key at the start of a transaction, which depended on how the
-statements were grouped. A link now keeps the key that the row had when the action ran. None of these options to restore the child was built.
-
-| Option | Drawback |
-|---|---|
-| Put the insert into the operation of the delete | The whole row would be discarded and listed, where today only its reference is missing. It does nothing for `CASCADE` |
-| Stash the earlier writes as a commit of their own | A row that a commit inserts and deletes would then conflict with other clones' rows. A transaction would have to keep its intermediate snapshots |
-| Record the earlier reference, and let the resolution write it | The resolution would need its own logic for later writes, migrations and opposite choices of that cell |
-
-## Tests
-
-`merge/restored_grandparent_lacks_child_of_transient_parent` and `a_cascade_continues_through_a_parent_that_its_commit_has_inserted`.
-`merge/restored_parent_lacks_child_that_its_delete_inserted` is an expected failure, and `merge/losing_delete_lists_children_that_its_commit_inserted` has the listing.

@@ -1,0 +1,24 @@
+# Checks and measurements
+
+- [An independent check of remote scripts, the feed and lazy clones](check-of-agent-interface.md)
+- [An independent check of the default sync](check-of-default-sync.md)
+- [Component benchmarks on a loaded machine](component-benchmarks.md)
+- [Contradictions in the manual](contradictions.md)
+- [Verdicts on the exceptions to the promises](exceptions.md)
+- [Testing clones under faults](fault-testing-of-clones.md)
+- [What the fault tests found](fault-testing.md)
+- [Running the fleet at full size](full-size-runs.md)
+- [Two intermittent failures of CI](intermittent-failures.md)
+- [Long runs of the merge's models and oracle](long-runs-of-the-merge.md)
+- [Measurements of release 0.3.0 on one machine](measurements-0.3.0.md)
+- [Measurements of releases 0.1.0 and 0.2.0, and of commits before 0.3.0](measurements-before-0.3.0.md)
+- [A trial from the manual alone](new-user-trial.md)
+- [How often `--on-conflict` stops](policy-stop-rates.md)
+- [An independent check of release 0.3.0](release-0.3.0.md)
+- [Replaced tests](replaced-tests.md)
+- [A second reading of the histories that a correction of the oracle had closed](review-of-oracle-corrections.md)
+- [Review of the tests that the merge rules replaced](review-of-replaced-tests.md)
+- [A roofline for each target](rooflines.md)
+- [The sandbox fleet on separate machines](sandbox-fleet.md)
+- [The upgrade to 0.3.0 from each earlier release](upgrade-from-earlier-releases.md)
+- [Where the time of a sync goes](where-the-time-goes.md)

@@ -38,4 +38,4 @@ batch take about half of it, or one segment's live records if those are more. A 
 
 `copy_that_starts_when_a_write_exits_is_whole_although_the_write_started_a_collection` in `crates/cli/tests/cli/maintenance.rs` replaces the test
 that required the segments to be gone when the command exits. The script above is unchanged.
-`clone/slow_copy_beside_automatic_gc_lacks_data` and `copy_that_outlasts_the_automatic_collection_is_whole` read the files only after the collector has exited.
+`clone/listed_copy_beside_automatic_gc_lacks_data` and `copy_that_outlasts_the_automatic_collection_is_whole` read the files only after the collector has exited.

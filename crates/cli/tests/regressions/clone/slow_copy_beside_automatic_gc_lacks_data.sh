@@ -1,21 +1,26 @@
 #!/usr/bin/env bash
-# A copy of a clone that starts after its last command has exited is usable, however long it takes.
-# The background collection must keep the segments that the copy has listed. CONTROL=1 runs `gc` before the copy.
+# An archive of a clone that starts after its last command has exited is whole, also if its writer is slow.
+# Cause: the automatic collector removes the old segments after a timeout, and `tar` has listed the directory before the new ones existed.
 . "$(dirname "$0")/../common.sh"
-require_programs pgrep tar
-create_local_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v BLOB); CREATE LOCAL TABLE cache (id INTEGER PRIMARY KEY, v BLOB)" ""
-
-has_no_collector() { ! pgrep -f -- "-C $(realpath a) gc --auto" >/dev/null; }
-
-for index in {1..40}; do
-  commit_sql a "INSERT INTO t VALUES ($index, randomblob(100000)); INSERT OR REPLACE INTO cache VALUES (1, randomblob(900000))"
-  [ -z "${CONTROL:-}" ] || run_command a gc
-  # This copy lists the files at once, and reads them only when the collector has ended.
-  find a >files
-  wait_until 100 has_no_collector || fail_setup "the collector has not ended after 100 s"
-  mkdir copy && tar --create --no-recursion --ignore-failed-read --files-from files | tar --extract --directory copy
-  outcome=$(get_outcome copy/a verify)
-  [ "$outcome" = ok ] || break
-  rm -rf copy
+require_programs strace tar
+create_local_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v BLOB); CREATE LOCAL TABLE cache (v BLOB)" "INSERT INTO t VALUES (1, randomblob(100000))"
+# The collector's first call is setpriority. It stops there, as it would wait for a busy processor.
+mkfifo status
+for attempt in {1..20}; do
+  strace --follow-forks --quiet=all --output=trace --trace=setpriority --inject=setpriority:signal=STOP:when=1 \
+    bash -c '"$@" >&2; echo $? >status' - "$binary" -C a sql "DELETE FROM cache; INSERT INTO cache VALUES (randomblob(900000))" &
+  tracer_id=$!
+  [ "$(<status)" = 0 ] || fail_setup "the write failed"
+  has_stopped_or_exited() { grep -q 'stopped by SIGSTOP' trace || ! kill -0 $tracer_id 2>/dev/null; }
+  wait_until 30 has_stopped_or_exited
+  collector_id=$(awk '/setpriority/ { print $1; exit }' trace)
+  [ -z "$collector_id" ] || break
 done
-assert_one_of "$outcome" ok
+[ -n "$collector_id" ] || fail_setup "no write started a collection"
+finish_collection() { while kill -CONT "$collector_id" 2>/dev/null; do sleep 0.1; done; }
+# CONTROL=1 lets the collection end before the copy starts.
+[ -z "${CONTROL:-}" ] || finish_collection
+# The pipe is full once `tar` has listed the segments and is reading the first one.
+mkdir copy
+tar -C a --sort=name -c . | { dd bs=4096 count=32 iflag=fullblock status=none; finish_collection; cat; } | tar -C copy -x
+assert_one_of "$(get_outcome copy verify)" ok

@@ -1,0 +1,10 @@
+#!/usr/bin/env bash
+# The result of ->> is text where it is compared with text, also by EXCEPT, INTERSECT and UNION.
+# Cause: list_plain_results skips a query that compares the rows of its arms, so the number 7 is compared with the text '7'.
+# CONTROL=1 writes the same query with NOT IN.
+. "$(dirname "$0")/../common.sh"
+create_local_database "CREATE TABLE issues (id TEXT PRIMARY KEY); CREATE TABLE events (id INTEGER PRIMARY KEY, metadata JSON)" \
+  "INSERT INTO issues VALUES ('7'), ('8'); INSERT INTO events VALUES (1, '{\"issue\": 7}')"
+query="SELECT id FROM issues EXCEPT SELECT metadata ->> 'issue' FROM events"
+[ -z "${CONTROL:-}" ] || query="SELECT id FROM issues WHERE id NOT IN (SELECT metadata ->> 'issue' FROM events)"
+assert_query_result "$query" 8 or_refused

@@ -60,6 +60,8 @@ pub(crate) struct Metrics {
     pub deferred_pushes: Counter,
     pub prepared_pushes: Counter,
     pub long_preparations: Counter,
+    /// The builds that had no run to propagate.
+    pub full_builds: Counter,
     /// The chunks that proposals have carried.
     pub carried_chunks: Counter,
     /// The syncs of the store that the pipeline has waited for.
@@ -160,6 +162,7 @@ impl Exposition {
                 "Preparations without a budget.",
                 &metrics.long_preparations,
             ),
+            ("full_builds_total", "Builds that ran a whole migration.", &metrics.full_builds),
             ("carried_chunks_total", "Chunks sent in Raft entries.", &metrics.carried_chunks),
             ("direct_rounds_total", "Rounds on the thread of their push.", &metrics.direct_rounds),
             ("merge_syncs_total", "Disk syncs of the merge thread.", &metrics.pipeline_syncs),

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::builds::SwitchTimers;
 use crate::error::{Result, ServerError};
 use crate::response::decode_response;
 use crate::roots::RootKey;
@@ -55,6 +56,8 @@ pub(crate) enum PeerRequest {
     RetainRoots(Vec<RootKey>),
     /// Replies with the counts of the stores that report a build of the upgrade to the node.
     CountStoreBuilds(UpgradeId),
+    /// Merges the timers into those that the node has for the upgrade, and replies with the result.
+    MergeSwitchTimers(UpgradeId, SwitchTimers),
 }
 
 impl Record for PeerRequest {

@@ -75,6 +75,9 @@ impl PeerService {
             PeerRequest::CountStoreBuilds(id) => Ok(encode_reply(
                 &self.builds.find_build(id).map(|build| build.count_stores()).unwrap_or_default(),
             )),
+            PeerRequest::MergeSwitchTimers(id, timers) => Ok(encode_reply(
+                &self.builds.find_build(id).map_or(timers, |build| build.merge_timers(timers)),
+            )),
             PeerRequest::RequestCheckpoint { index } => {
                 let node = self.cluster.get_node()?;
                 let is_covered = node.get_status().checkpoint_index >= index;

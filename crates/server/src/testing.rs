@@ -178,6 +178,16 @@ impl TestCluster {
         !self.get_node(index).components.builds.list_runs().is_empty()
     }
 
+    /// Returns how many builds of the node with `index` have run a whole migration.
+    pub fn count_full_builds(&self, index: usize) -> u64 {
+        self.get_node(index).components.metrics.full_builds.get()
+    }
+
+    /// Keeps the builds of the node with `index` from doing bulk work until the result is dropped.
+    pub fn block_bulk_builds(&self, index: usize) -> impl Drop + use<> {
+        self.get_node(index).components.builds.queue.create_ticket(crate::state::UpgradeId(0))
+    }
+
     /// Returns how many roots of lazy clones the node with `index` retains.
     pub fn count_retained_roots(&self, index: usize) -> usize {
         self.get_node(index).components.storage.roots.count_roots()

@@ -12,6 +12,7 @@ use anabranch_table::RootHash;
 use parking_lot::{Condvar, Mutex};
 
 use super::stores::{StoreBuilds, StoreCounts};
+use super::switch_timers::{RunningTimers, SwitchTimers};
 use crate::error::ServerError;
 
 pub(crate) struct Build {
@@ -25,18 +26,11 @@ pub(crate) struct Build {
     status: Mutex<BuildStatus>,
     changed: Condvar,
     stores: Mutex<StoreBuilds>,
-    pub store_wait: Mutex<StoreWait>,
-}
-
-/// A leader's wait for the stores that build the version.
-#[derive(Default)]
-pub(crate) struct StoreWait {
-    /// When the remote was ready to switch.
-    pub start_time: Option<Instant>,
-    /// The shortest limit that a client has set.
-    pub timeout: Option<Duration>,
-    /// Present while a store is building.
-    pub progress: Option<UpgradeProgress>,
+    /// Present while the switch waits for a store.
+    pub store_progress: Mutex<Option<UpgradeProgress>>,
+    timers: Mutex<RunningTimers>,
+    /// Set once the node has to apply the switch. Later commands then wait for this build.
+    pub(super) is_switched: AtomicBool,
 }
 
 #[derive(Clone, Default)]
@@ -57,7 +51,7 @@ pub(crate) struct BuildStatus {
 
 impl Build {
     pub(super) fn new(directory: PathBuf) -> Self {
-        let (is_cancelled, status, changed, stores, store_wait) = Default::default();
+        let (is_cancelled, status, changed, stores, store_progress) = Default::default();
         let start_time = Instant::now();
         let (unready_time, is_only_copy) = (start_time.into(), false.into());
         Self {
@@ -69,7 +63,9 @@ impl Build {
             status,
             changed,
             stores,
-            store_wait,
+            store_progress,
+            timers: RunningTimers::new(start_time).into(),
+            is_switched: false.into(),
         }
     }
 
@@ -84,7 +80,7 @@ impl Build {
     }
 
     pub fn get_progress(&self) -> UpgradeProgress {
-        let store_progress = self.store_wait.lock().progress.clone();
+        let store_progress = self.store_progress.lock().clone();
         store_progress.unwrap_or_else(|| self.status.lock().progress.clone())
     }
 
@@ -96,9 +92,13 @@ impl Build {
         self.stores.lock().count_stores(Instant::now())
     }
 
-    pub fn limit_store_wait(&self, timeout: Duration) {
-        let mut wait = self.store_wait.lock();
-        wait.timeout = Some(wait.timeout.map_or(timeout, |earlier| earlier.min(timeout)));
+    /// Adopts each deadline of `timers` that is earlier than this node's, and returns the result.
+    pub fn merge_timers(&self, timers: SwitchTimers) -> SwitchTimers {
+        self.timers.lock().merge_timers(timers, Instant::now())
+    }
+
+    pub fn get_timers(&self) -> SwitchTimers {
+        self.merge_timers(SwitchTimers::default())
     }
 
     pub fn get_status(&self) -> BuildStatus {

@@ -2,6 +2,9 @@
 //!
 //! A state file, which pins its chunks, records first the input and then the result. After a
 //! restart the bulk run therefore resumes on the same input, or is not repeated at all.
+//!
+//! A build starts from another branch's run of the same migration if there is one. Bulk work waits in
+//! the node's queue.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -10,13 +13,14 @@ use std::time::{Duration, Instant};
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Branch;
 use anabranch_migrate::{MigrationRun, Plan};
-use anabranch_protocol::{BranchPath, UpgradeProgress};
+use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, UpgradeProgress};
 use anabranch_store::{ChunkStore, FileSystem, IoResultExt, OsFileSystem, StateFile, StoreError};
-use anabranch_tree::{BulkContext, LayeredTree, VisitTrees};
+use anabranch_tree::{BulkContext, LayeredTree, VisitTrees, WorkBudget};
 use serde::{Deserialize, Serialize};
 
-use super::Builds;
 use super::build::{Build, BuildStatus, describe_failure};
+use super::queue::{BuildQueue, QueueTicket};
+use super::{BuildMap, Builds};
 use crate::error::{Result, ServerError, is_damage};
 use crate::metrics::Metrics;
 use crate::state::PendingUpgrade;
@@ -32,6 +36,9 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 /// The most propagations that may shrink the lag before the run is first reported.
 const MAX_CATCH_UP_COUNT: usize = 8;
+/// A run on fewer input rows, or a propagation with less work, does not wait in the queue.
+const MIN_QUEUED_ROW_COUNT: u64 = 20_000;
+const MIN_QUEUED_WORK: u64 = 256 << 10;
 
 #[derive(Serialize, Deserialize)]
 enum Milestone {
@@ -58,6 +65,10 @@ pub(super) struct Builder {
     storage: Arc<Storage>,
     states: Arc<StateStore>,
     metrics: Arc<Metrics>,
+    builds: Arc<BuildMap>,
+    queue: Arc<BuildQueue>,
+    /// Held until the run is published, so that the next build can start from it.
+    ticket: Option<QueueTicket>,
     build: Arc<Build>,
     path: BranchPath,
     upgrade: PendingUpgrade,
@@ -69,7 +80,7 @@ pub(super) struct Builder {
 
 impl Builder {
     pub fn new(
-        Builds { storage, states, metrics, .. }: &Builds,
+        Builds { storage, states, metrics, builds, queue, .. }: &Builds,
         build: &Arc<Build>,
         path: &BranchPath,
         upgrade: &PendingUpgrade,
@@ -98,6 +109,9 @@ impl Builder {
             storage: Arc::clone(storage),
             states: Arc::clone(states),
             metrics: Arc::clone(metrics),
+            builds: Arc::clone(builds),
+            queue: Arc::clone(queue),
+            ticket: None,
             build: Arc::clone(build),
             path: path.clone(),
             upgrade: upgrade.clone(),
@@ -111,6 +125,7 @@ impl Builder {
         let mut pause = Duration::ZERO;
         while self.build.wait_unless_cancelled(pause) {
             let result = self.advance_run();
+            self.ticket = None;
             let disk_error = (result.as_ref().err())
                 .filter(|error| matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io));
             self.build
@@ -196,7 +211,7 @@ impl Builder {
                     if error.is_local() { Err(error) } else { self.start_migration(plan) }
                 })?
             }
-            None => self.start_migration(plan)?,
+            None => self.start_run(plan)?,
         };
         let mut previous_duration = Duration::MAX;
         for _ in 0..if plan.needs_recomputation() { 1 } else { MAX_CATCH_UP_COUNT } {
@@ -214,6 +229,61 @@ impl Builder {
         Ok(run)
     }
 
+    /// Returns a durable run on any input.
+    fn start_run(&mut self, plan: &Plan) -> Result<MigrationRun> {
+        if let Some(run) = self.adopt_shared_run(plan)? {
+            return Ok(run);
+        }
+        self.wait_before_bulk_run(plan, &self.get_branch()?)?;
+        self.adopt_shared_run(plan)?.map_or_else(|| self.start_migration(plan), Ok)
+    }
+
+    /// Saves and returns the run of `plan` that another branch of the database has published or built.
+    fn adopt_shared_run(&mut self, plan: &Plan) -> Result<Option<MigrationRun>> {
+        // That run may be the cause of the damage.
+        if self.is_rebuilding {
+            return Ok(None);
+        }
+        let _guard = self.storage.get_disk().begin_write()?;
+        let state = self.states.get_applied();
+        let branches = &state.get_database(&self.path.database)?.branches;
+        let logs = branches.get(DEFAULT_BRANCH).into_iter().chain(branches.values());
+        let published = logs.filter_map(|log| log.branch.get_run(plan.schema().version).cloned());
+        let upgrades = state.list_active_upgrades();
+        let built = (upgrades.filter(|(path, _)| path.database == self.path.database))
+            .filter_map(|(_, upgrade)| self.builds.lock().get(&upgrade.id)?.get_status().run);
+        let run = published.chain(built).find(|run| plan.is_current(run));
+        if let Some(run) = &run {
+            self.save_milestone(&Milestone::Built(run.clone()))?;
+        }
+        Ok(run)
+    }
+
+    /// Enters the queue, and returns whether this build may do bulk work now.
+    fn is_admitted(&mut self) -> bool {
+        let ticket = self.ticket.get_or_insert_with(|| self.queue.create_ticket(self.upgrade.id));
+        ticket.is_first() || self.build.is_switched.load(Ordering::Relaxed)
+    }
+
+    fn wait_until_admitted(&mut self) -> Result<()> {
+        while !self.is_admitted() {
+            let phase = "waiting for another upgrade".into();
+            let progress = UpgradeProgress { phase, ..UpgradeProgress::default() };
+            self.build.update_status(|status| status.progress = progress);
+            if !self.build.wait_unless_cancelled(FOLLOW_INTERVAL) {
+                return Err(ServerError::create_unavailable("the upgrade has ended"));
+            }
+        }
+        Ok(())
+    }
+
+    fn wait_before_bulk_run(&mut self, plan: &Plan, input: &Branch) -> Result<()> {
+        match plan.count_input_rows(&self.storage.history.get_head(input)?) {
+            ..MIN_QUEUED_ROW_COUNT => Ok(()),
+            _ => self.wait_until_admitted(),
+        }
+    }
+
     fn start_migration(&mut self, plan: &Plan) -> Result<MigrationRun> {
         let input = self.get_branch()?;
         self.save_milestone(&Milestone::Started(Box::new(input.clone())))?;
@@ -221,6 +291,8 @@ impl Builder {
     }
 
     fn run_migration(&mut self, plan: &Plan, input: &Branch) -> Result<MigrationRun> {
+        self.wait_before_bulk_run(plan, input)?;
+        self.metrics.full_builds.add(1);
         let storage = &self.storage;
         let bulk = self.bulk.clone().with_checkpoints(&storage.get_disk());
         let head = storage.history.get_head(input)?;
@@ -241,10 +313,29 @@ impl Builder {
         Ok(run)
     }
 
-    fn propagate(&self, plan: &Plan, run: &MigrationRun) -> Result<MigrationRun> {
+    /// A large difference repeats whole steps, so only a small one passes the other builds in the queue.
+    fn propagate(&mut self, plan: &Plan, run: &MigrationRun) -> Result<MigrationRun> {
+        if !self.is_admitted() {
+            let budget = Arc::new(WorkBudget::new(MIN_QUEUED_WORK));
+            let nodes = self.bulk.nodes().with_budget(&budget);
+            let result = self.propagate_in(&self.bulk.clone().with_nodes(&nodes), plan, run);
+            if !budget.is_exceeded() {
+                return result;
+            }
+            self.wait_until_admitted()?;
+        }
+        self.propagate_in(&self.bulk, plan, run)
+    }
+
+    fn propagate_in(
+        &self,
+        context: &BulkContext,
+        plan: &Plan,
+        run: &MigrationRun,
+    ) -> Result<MigrationRun> {
         let head = self.storage.history.get_head(&self.get_branch()?)?;
         let start_time = Instant::now();
-        let run = plan.propagate(&self.bulk, run, &head)?;
+        let run = plan.propagate(context, run, &head)?;
         self.metrics.propagation_duration.record(start_time.elapsed());
         Ok(run)
     }

@@ -2,11 +2,14 @@
 
 mod build;
 mod builder;
+mod queue;
 mod stores;
+mod switch_timers;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -21,7 +24,9 @@ use parking_lot::Mutex;
 use self::build::BuildStatus;
 pub(crate) use self::build::{Build, describe_failure};
 use self::builder::Builder;
+use self::queue::BuildQueue;
 pub(crate) use self::stores::StoreCounts;
+pub(crate) use self::switch_timers::SwitchTimers;
 use crate::error::{Result, ServerError};
 use crate::metrics::Metrics;
 use crate::state::{PendingUpgrade, State, UpgradeId};
@@ -32,6 +37,8 @@ use crate::task::StopSignal;
 /// How long one attempt to apply a switch waits for this node's run.
 const RUN_TIMEOUT: Duration = Duration::from_millis(250);
 
+type BuildMap = Mutex<HashMap<UpgradeId, Arc<Build>>>;
+
 pub(crate) struct Builds {
     storage: Arc<Storage>,
     states: Arc<StateStore>,
@@ -40,7 +47,8 @@ pub(crate) struct Builds {
     /// Holds one directory for each upgrade. It outlives the upgrade until the next checkpoint, so
     /// that replaying the switch after a restart does not run the migration again.
     directory: PathBuf,
-    builds: Mutex<HashMap<UpgradeId, Arc<Build>>>,
+    builds: Arc<BuildMap>,
+    pub queue: Arc<BuildQueue>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -52,8 +60,8 @@ impl Builds {
         stop_signal: StopSignal,
         directory: PathBuf,
     ) -> Self {
-        let (builds, threads) = Default::default();
-        Self { storage, states, metrics, stop_signal, directory, builds, threads }
+        let (builds, queue, threads) = Default::default();
+        Self { storage, states, metrics, stop_signal, directory, builds, queue, threads }
     }
 
     pub fn find_build(&self, id: UpgradeId) -> Option<Arc<Build>> {
@@ -139,6 +147,8 @@ impl Builds {
         entry: &Entry,
     ) -> Result<MigrationRun> {
         let history = &self.storage.history;
+        // A later command may be the one that cancels the build at the front of the queue.
+        self.find_build(id).inspect(|build| build.is_switched.store(true, Ordering::Relaxed));
         let run = self.wait_for_run(id, Some(history.compute_root_hash(branch)?));
         let outdated = self.find_build(id).and_then(|build| build.get_status().outdated_run);
         let candidates = match (history.compile_applied_plan(branch, &entry.upgrades[0]), outdated)

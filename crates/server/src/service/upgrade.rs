@@ -12,7 +12,7 @@ use anabranch_protocol::{
 use anabranch_table::{ChainHash, SchemaVersion};
 
 use super::fence::FencedChange;
-use crate::builds::Builds;
+use crate::builds::{Builds, SwitchTimers};
 use crate::clock::get_wall_time;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
@@ -97,8 +97,8 @@ impl UpgradeHandler {
     ) -> Result<UpgradeState> {
         self.cluster.get_leadership()?;
         let build = self.builds.find_active_build(earlier, path, chain_hash);
-        if let Some((build, timeout)) = build.zip(store_timeout) {
-            build.limit_store_wait(timeout);
+        if let Some(build) = build {
+            build.merge_timers(SwitchTimers { timeout: store_timeout, ..SwitchTimers::default() });
         }
         let mut upgrades = self.states.watch_upgrades();
         let get_state = || {

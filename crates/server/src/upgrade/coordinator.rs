@@ -1,18 +1,18 @@
 //! The leader's part in an upgrade. It keeps no state that a successor would need.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anabranch_migrate::{MigrationRun, Plan};
-use anabranch_protocol::{BranchPath, UpgradeFailure};
+use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, UpgradeFailure};
 use anabranch_table::Snapshot;
 
+use super::checked_rows::find_inherited_run;
 use super::store_wait::should_wait_for_stores;
 use super::target::UpgradeTarget;
-use crate::builds::{Builds, describe_failure};
-use crate::cluster_handle::{ClusterHandle, count_quorum_peers};
+use crate::builds::{Build, Builds, SwitchTimers, describe_failure};
+use crate::cluster_handle::{ClusterHandle, Member, count_quorum_peers};
 use crate::error::{Result, ServerError};
 use crate::peer::PeerRequest;
 use crate::pipeline::{Pipeline, Round};
@@ -24,8 +24,8 @@ use crate::task::run_blocking;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that has not finished its run at the switch serves nothing until it has. Once a quorum is
-/// ready, the leader waits for such nodes for half the time that the quorum took, and then this long. A
-/// later leader counts from the end of its own run.
+/// ready, the leader waits for such nodes for half the time that the quorum took, and then this long. `--wait`
+/// ends that wait earlier.
 const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A round propagates a new run over the first number of commits, or the second if the lag has stopped
 /// shrinking. Every push waits for it.
@@ -43,7 +43,6 @@ impl UpgradeCoordinator {
     /// Drives the pending upgrades whenever this node leads.
     pub async fn coordinate_upgrades(self) {
         let mut upgrades = self.states.watch_upgrades();
-        let mut straggler_deadlines = HashMap::new();
         let mut interval = MIN_POLL_INTERVAL;
         loop {
             let state = self.states.get_applied();
@@ -51,14 +50,11 @@ impl UpgradeCoordinator {
                 .map(|(path, upgrade)| (path.clone(), upgrade.clone()))
                 .collect();
             drop(state);
-            straggler_deadlines.retain(|id, _| active.iter().any(|(_, upgrade)| upgrade.id == *id));
             for (_, upgrade) in &active {
                 self.end_needless_scrub(upgrade.id).await;
             }
             for (path, upgrade) in active.iter().filter(|_| self.cluster.get_leadership().is_ok()) {
-                if let Err(error) =
-                    self.advance_upgrade(path, upgrade, &mut straggler_deadlines).await
-                {
+                if let Err(error) = self.advance_upgrade(path, upgrade).await {
                     tracing::warn!(%error, branch = %path, "cannot advance an upgrade");
                 }
             }
@@ -114,12 +110,7 @@ impl UpgradeCoordinator {
         Ok(true)
     }
 
-    async fn advance_upgrade(
-        &self,
-        path: &BranchPath,
-        upgrade: &PendingUpgrade,
-        straggler_deadlines: &mut HashMap<UpgradeId, Instant>,
-    ) -> Result<()> {
+    async fn advance_upgrade(&self, path: &BranchPath, upgrade: &PendingUpgrade) -> Result<()> {
         let Some(build) = self.builds.find_build(upgrade.id) else { return Ok(()) };
         let status = build.get_status();
         let target =
@@ -137,7 +128,9 @@ impl UpgradeCoordinator {
             if let Some(failure) = status.failure.map(|it| it.1).or(status.exceeded_limit) {
                 return self.submit_failure(target, failure).await;
             }
-            let Some(run) = status.run else { return Ok(()) };
+            let Some(run) = status.run else {
+                return self.transfer_overdue_leadership(upgrade, &build).await;
+            };
             // Checking each push against such a plan would repeat its bulk run for each.
             if !plan.needs_recomputation() && !self.stage_run(target, &plan, run).await? {
                 return Ok(());
@@ -147,17 +140,12 @@ impl UpgradeCoordinator {
             return Ok(());
         }
 
-        let replies = self.cluster.ask_members::<bool>(&PeerRequest::IsBuilt(upgrade.id)).await?;
-        let ready =
-            replies.iter().filter(|(member, reply)| member.is_voting && *reply == Some(true));
-        if ready.count() < count_quorum_peers(replies.iter().map(|(member, _)| member)) {
-            build.record_unready_quorum();
-            return Ok(());
-        }
-        let time = if upgrade.is_built { build.start_time } else { build.get_straggler_time() };
-        let deadline = time.max(Instant::now()) + MIN_STRAGGLER_TIMEOUT;
-        let deadline = straggler_deadlines.entry(upgrade.id).or_insert(deadline);
-        if replies.iter().any(|(_, reply)| *reply == Some(false)) && Instant::now() < *deadline {
+        let Some(replies) = self.poll_quorum(upgrade, &build).await? else { return Ok(()) };
+        let timers = build.get_timers();
+        if replies.iter().any(|(_, reply)| *reply == Some(false))
+            && !timers.has_straggler_timed_out()
+            && !timers.has_timed_out(Duration::ZERO)
+        {
             return Ok(());
         }
         if upgrade.should_switch {
@@ -165,22 +153,93 @@ impl UpgradeCoordinator {
             if should_wait_for_stores(&self.cluster, upgrade.id, &build, row_count).await? {
                 return Ok(());
             }
-            // A branch that follows another one must accept what a late commit could bring there.
-            let state = self.states.get_applied();
-            let is_new = !(state.get_database(&path.database)?.branches.values())
-                .any(|log| log.branch.has_version(upgrade.migration.version, upgrade.chain_hash));
-            drop(state);
             let (previous, file) = (Arc::clone(plan.previous_schema()), upgrade.migration.clone());
             let compile = move |_: &Storage| Ok(Plan::compile(&previous, &file).ok());
             let strict = run_blocking(&self.storage, compile).await?;
-            let plan =
-                strict.filter(|it| is_new && it.has_strict_conversions()).map_or(plan, Arc::new);
-            let verifies_local_steps = is_new && plan.has_local_steps_on_synced_rows();
-            if plan.needs_recomputation() || plan.has_strict_conversions() || verifies_local_steps {
-                return self.recompute_and_switch(target, plan, verifies_local_steps).await;
+            let strict = strict.filter(Plan::has_strict_conversions);
+            if plan.needs_recomputation()
+                || strict.is_some()
+                || plan.has_local_steps_on_synced_rows()
+            {
+                return self.recompute_and_switch(target, plan, strict.map(Arc::new)).await;
             }
         }
         self.submit_change(target, |target, round| target.complete_upgrade(round, None)).await
+    }
+
+    /// Exchanges the timers with the other members. If a quorum has built the version, this starts the
+    /// timers that no leader has started, and returns which members have built it.
+    async fn poll_quorum(
+        &self,
+        upgrade: &PendingUpgrade,
+        build: &Build,
+    ) -> Result<Option<Vec<(Member, Option<bool>)>>> {
+        let (id, cluster) = (upgrade.id, &self.cluster);
+        let requests =
+            [PeerRequest::IsBuilt(id), PeerRequest::MergeSwitchTimers(id, build.get_timers())];
+        let (replies, timers) = tokio::try_join!(
+            cluster.ask_members::<bool>(&requests[0]),
+            cluster.ask_members::<SwitchTimers>(&requests[1])
+        )?;
+        for timers in timers.into_iter().filter_map(|(_, timers)| timers) {
+            build.merge_timers(timers);
+        }
+        let ready_count = list_ready_voters(&replies).count() + usize::from(build.is_durable());
+        if ready_count <= count_quorum_peers(replies.iter().map(|(member, _)| member)) {
+            build.record_unready_quorum();
+            return Ok(None);
+        }
+        let time = if upgrade.is_built { build.start_time } else { build.get_straggler_time() };
+        let remaining = time.saturating_duration_since(Instant::now());
+        build.merge_timers(SwitchTimers {
+            elapsed: upgrade.should_switch.then_some(Duration::ZERO),
+            timeout: None,
+            straggler_timeout: Some(remaining + MIN_STRAGGLER_TIMEOUT),
+        });
+        Ok(Some(replies))
+    }
+
+    /// A leader without a run cannot switch. If a quorum of other voters has one, this leader is waited
+    /// for like any other node, and then hands over to one of them.
+    async fn transfer_overdue_leadership(
+        &self,
+        upgrade: &PendingUpgrade,
+        build: &Build,
+    ) -> Result<()> {
+        if build.start_time.elapsed() < MIN_STRAGGLER_TIMEOUT
+            || (upgrade.is_built && !upgrade.should_switch)
+        {
+            return Ok(());
+        }
+        let Some(replies) = self.poll_quorum(upgrade, build).await? else { return Ok(()) };
+        let timers = build.get_timers();
+        if timers.has_straggler_timed_out() || timers.has_timed_out(MIN_STRAGGLER_TIMEOUT) {
+            // The call does nothing once this node has handed over.
+            for member in list_ready_voters(&replies).filter(|_| !build.is_durable()) {
+                self.cluster.get_node()?.transfer_leadership_to(member.peer.get_address()).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns a run of the lenient `plan` on the rows of the target that need no strict check.
+    async fn find_checked_run(
+        &self,
+        target: &UpgradeTarget,
+        plan: &Arc<Plan>,
+    ) -> Result<Option<MigrationRun>> {
+        let (state, schema) = (self.states.get_applied(), plan.schema());
+        let branches = &state.get_database(&target.path.database)?.branches;
+        let followed = (branches.get(DEFAULT_BRANCH).map(|log| log.branch.clone()))
+            .filter(|branch| branch.has_version(schema.version, schema.chain_hash));
+        let Some(followed) = followed else { return Ok(None) };
+        let branch = state.get_log(&target.path)?.branch.clone();
+        let (id, builds, plan) = (target.id, Arc::clone(&self.builds), Arc::clone(plan));
+        let find_run = move |storage: &Storage| {
+            let run = builds.wait_for_run(id, None)?;
+            find_inherited_run(&storage.history, (&branch, &followed), &plan, &run)
+        };
+        run_blocking(&self.storage, find_run).await
     }
 
     /// Holds back the pushes to this branch alone while the run is propagated to its final head. Local
@@ -188,13 +247,16 @@ impl UpgradeCoordinator {
     async fn recompute_and_switch(
         &self,
         target: &UpgradeTarget,
-        plan: Arc<Plan>,
-        verifies_local_steps: bool,
+        lenient_plan: Arc<Plan>,
+        strict_plan: Option<Arc<Plan>>,
     ) -> Result<()> {
         let _guard = self.storage.get_disk().begin_write()?;
+        let plan = strict_plan.unwrap_or_else(|| Arc::clone(&lenient_plan));
+        let verifies_local_steps = plan.has_local_steps_on_synced_rows();
         let mut run = if plan.has_strict_conversions() {
             // The builders' plan has converted the rows that this one rejects.
-            match self.compute_run(self.read_head(target).await?, &plan, None, false).await? {
+            let checked = self.find_checked_run(target, &lenient_plan).await?;
+            match self.compute_run(self.read_head(target).await?, &plan, checked, false).await? {
                 // This passes the pushes that arrived meanwhile, which may include bulk commits.
                 Ok(run) if !plan.needs_recomputation() => {
                     self.compute_run(self.read_head(target).await?, &plan, Some(run), false).await?
@@ -286,4 +348,9 @@ impl UpgradeCoordinator {
         };
         self.pipeline.submit_admitted_change(None, run_change).await
     }
+}
+
+fn list_ready_voters(replies: &[(Member, Option<bool>)]) -> impl Iterator<Item = &Member> {
+    let ready = replies.iter().filter(|(member, reply)| member.is_voting && *reply == Some(true));
+    ready.map(|(member, _)| member)
 }

@@ -4,6 +4,7 @@
 //! (`builds`), so no table data crosses the network and any node can be lost at any moment. The
 //! leader (`coordinator`) ends the upgrade with one command: the switch, or a failure.
 
+mod checked_rows;
 mod coordinator;
 mod retirement;
 mod runs;

@@ -1,6 +1,6 @@
 //! Delays a switch while the stores of clients build the version.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anabranch_protocol::UpgradeProgress;
 
@@ -10,7 +10,6 @@ use crate::error::Result;
 use crate::peer::PeerRequest;
 use crate::state::UpgradeId;
 
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 /// The time in which a fetch daemon learns of an upgrade and sends its first report.
 const DISCOVERY_TIME: Duration = Duration::from_secs(2);
 /// A store migrates fewer rows than this in about the time that a sync takes.
@@ -24,11 +23,7 @@ pub(super) async fn should_wait_for_stores(
     build: &Build,
     row_count: u64,
 ) -> Result<bool> {
-    let (start_time, timeout) = {
-        let mut wait = build.store_wait.lock();
-        (*wait.start_time.get_or_insert_with(Instant::now), wait.timeout)
-    };
-    if row_count < MIN_ROW_COUNT || start_time.elapsed() >= timeout.unwrap_or(DEFAULT_TIMEOUT) {
+    if row_count < MIN_ROW_COUNT || build.get_timers().has_timed_out(Duration::ZERO) {
         return Ok(false);
     }
     let replies = cluster.ask_members::<StoreCounts>(&PeerRequest::CountStoreBuilds(id)).await?;
@@ -37,7 +32,7 @@ pub(super) async fn should_wait_for_stores(
         done += counts.finished_count;
         total += counts.finished_count + counts.building_count;
     }
-    build.store_wait.lock().progress =
+    *build.store_progress.lock() =
         (done < total).then(|| UpgradeProgress { phase: "waiting for stores".into(), done, total });
     Ok(done < total || build.start_time.elapsed() < DISCOVERY_TIME)
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod backup;
+mod builds;
 mod clone;
 mod cold_disk;
 mod damage;

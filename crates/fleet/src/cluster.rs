@@ -2,9 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +13,7 @@ use serde_json::{Value, json};
 
 use crate::driver::{Progress, RunDirectories};
 use crate::faults::shim::{ShimControl, build_shim};
+use crate::ports::{PortReservation, reserve_port};
 use crate::process::Process;
 use crate::product::{BULK_TIMEOUT, Product, convert_path};
 use crate::rekey::usage::Usage;
@@ -118,6 +118,7 @@ pub struct Cluster {
     /// The binary with the admin token.
     pub client: Product,
     pub directory: PathBuf,
+    _port_reservations: Vec<PortReservation>,
 }
 
 impl Cluster {
@@ -128,7 +129,10 @@ impl Cluster {
         node_count: usize,
         uses_tls: bool,
     ) -> Result<Self> {
-        Self::create_at(product, directories, &find_free_addresses(node_count)?, uses_tls)
+        let reservations = (0..node_count).map(|_| reserve_port()).collect::<Result<Vec<_>>>()?;
+        let addresses = Vec::from_iter(reservations.iter().map(|it| it.address.clone()));
+        let cluster = Self::create_at(product, directories, &addresses, uses_tls)?;
+        Ok(Self { _port_reservations: reservations, ..cluster })
     }
 
     fn create_at(
@@ -158,6 +162,7 @@ impl Cluster {
                 .with_variables([("ANABRANCH_TOKEN", description.token.into())])
                 .with_variables(description.ca_file.map(|path| ("ANABRANCH_CA_FILE", path.into()))),
             directory,
+            _port_reservations: Vec::new(),
         })
     }
 
@@ -217,7 +222,9 @@ impl Cluster {
         directories: &RunDirectories,
         addresses: &[String],
     ) -> Result<Self> {
-        let addresses = if addresses.is_empty() { &find_free_addresses(3)? } else { addresses };
+        if addresses.is_empty() {
+            return Self::start(product, directories, 3);
+        }
         Self::create_at(product, directories, addresses, true)?.start_voters()
     }
 
@@ -315,25 +322,4 @@ impl Cluster {
         progress.print_message(format_args!("Restarting node {old_leader}"));
         self.start_nodes()
     }
-}
-
-fn find_free_addresses(count: usize) -> Result<Vec<String>> {
-    (0..count).map(|_| find_free_address()).collect()
-}
-
-/// Returns a free loopback address below the ephemeral range, so that no outgoing connection
-/// takes the port while its node is down. On some hosts that range starts at 16384.
-/// `FLEET_PORTS=FIRST..END` replaces the ports to choose from.
-fn find_free_address() -> Result<String> {
-    static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
-    let ports = std::env::var("FLEET_PORTS").unwrap_or("7000..10000".into());
-    let (first, end) = ports.split_once("..").context("FLEET_PORTS must be FIRST..END")?;
-    let first_port: u32 = first.parse()?;
-    let port_count = end.parse::<u32>()?.saturating_sub(first_port).max(1);
-    let first_offset = std::process::id() % port_count * 997;
-    (0..port_count)
-        .map(|_| (first_offset + ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed)) % port_count)
-        .map(|offset| format!("127.0.0.1:{}", first_port + offset))
-        .find(|address| TcpListener::bind(address).is_ok())
-        .with_context(|| format!("no loopback port in {ports} is free"))
 }

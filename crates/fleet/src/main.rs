@@ -11,6 +11,7 @@ mod driver;
 mod faults;
 mod files;
 mod operations;
+mod ports;
 mod postgres_peer;
 mod process;
 mod procfs;

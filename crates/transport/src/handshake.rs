@@ -5,6 +5,7 @@
 //! serve connections compute handshakes only within a budget. The others wait for separate threads, and
 //! their clients are told to wait instead of connecting again. See `journal/decisions/overload.md`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,9 +41,30 @@ pub(crate) struct HandshakeQueue {
 
 #[derive(Default)]
 struct Backlog {
-    /// The newest goes first, because its client waits longest for the answer.
-    jobs: Vec<Box<dyn FnOnce() + Send>>,
+    /// By order of arrival. The newest goes first, because its client waits longest for the answer.
+    jobs: BTreeMap<u64, Box<dyn FnOnce() + Send>>,
+    next_job_id: u64,
     thread_count: usize,
+}
+
+/// A job in the backlog. Dropping it removes the job with its socket, which would otherwise stay open
+/// for as long as newer jobs arrive. So the server's limit of connections bounds the backlog too.
+struct QueuedJob<T> {
+    id: u64,
+    backlog: Arc<Mutex<Backlog>>,
+    receiver: oneshot::Receiver<T>,
+}
+
+impl<T> QueuedJob<T> {
+    async fn wait_for_result(mut self) -> Option<T> {
+        (&mut self.receiver).await.ok()
+    }
+}
+
+impl<T> Drop for QueuedJob<T> {
+    fn drop(&mut self) {
+        let _job = self.backlog.lock().jobs.remove(&self.id);
+    }
 }
 
 impl HandshakeQueue {
@@ -88,7 +110,7 @@ impl HandshakeQueue {
         }
         let accept =
             self.queue_job(|| (!is_closed(&start.io)).then(|| start.into_stream(tls.0)))?;
-        Ok(accept.await.ok().flatten().ok_or(TransportError::Closed)?.await?)
+        Ok(accept.wait_for_result().await.flatten().ok_or(TransportError::Closed)?.await?)
     }
 
     fn charge_budget(&self, start_time: Instant) {
@@ -100,22 +122,24 @@ impl HandshakeQueue {
     fn queue_job<T: Send + 'static>(
         &self,
         compute: impl FnOnce() -> T + Send + 'static,
-    ) -> std::io::Result<oneshot::Receiver<T>> {
+    ) -> std::io::Result<QueuedJob<T>> {
         let (sender, receiver) = oneshot::channel();
         let mut backlog = self.backlog.lock();
-        backlog.jobs.push(Box::new(|| _ = (!sender.is_closed()).then(|| sender.send(compute()))));
         if backlog.thread_count < self.max_thread_count {
             let shared = Arc::clone(&self.backlog);
             let take_job = move || {
                 let mut backlog = shared.lock();
                 backlog.thread_count -= usize::from(backlog.jobs.is_empty());
-                backlog.jobs.pop()
+                backlog.jobs.pop_last()
             };
-            let run_jobs = || std::iter::from_fn(take_job).for_each(|job| job());
+            let run_jobs = || std::iter::from_fn(take_job).for_each(|(_, job)| job());
             std::thread::Builder::new().name("handshake".into()).spawn(run_jobs)?;
             backlog.thread_count += 1;
         }
-        Ok(receiver)
+        let id = backlog.next_job_id;
+        backlog.next_job_id += 1;
+        backlog.jobs.insert(id, Box::new(|| _ = sender.send(compute())));
+        Ok(QueuedJob { id, backlog: Arc::clone(&self.backlog), receiver })
     }
 }
 
@@ -155,8 +179,29 @@ mod tests {
         };
         let results = Vec::from_iter((0..4).map(queue_index));
         drop(release);
-        join_all(results).await;
+        join_all(results.into_iter().map(QueuedJob::wait_for_result)).await;
         assert_eq!(*order.lock(), [3, 2, 1, 0]);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn handshakes_use_half_of_the_thread_count() {
+        let queue = HandshakeQueue::new();
+        let _releases = [block_thread(&queue), block_thread(&queue)];
+        let _jobs = Vec::from_iter((0..8).map(|_| queue.queue_job(|| ()).unwrap()));
+        let backlog = queue.backlog.lock();
+        assert_eq!((backlog.thread_count, backlog.jobs.len()), (2, 8));
+    }
+
+    #[tokio::test]
+    async fn abandoned_handshake_leaves_the_backlog_and_closes_its_socket() {
+        let (queue, socket) = (HandshakeQueue::new(), Arc::new(()));
+        let _release = block_thread(&queue);
+        let _awaited = queue.queue_job(|| ()).unwrap();
+        for _ in 0..100 {
+            let socket = Arc::clone(&socket);
+            drop(queue.queue_job(move || drop(socket)).unwrap());
+        }
+        assert_eq!((queue.backlog.lock().jobs.len(), Arc::strong_count(&socket)), (1, 1));
     }
 
     #[tokio::test]

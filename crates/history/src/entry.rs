@@ -2,13 +2,13 @@
 
 use anabranch_base::{DecodeError, Record, compute_hash, decode_prefix, encode};
 use anabranch_migrate::MigrationFile;
-use anabranch_table::{RootHash, SchemaVersion};
+use anabranch_table::{RootHash, RowId, SchemaVersion, TableId};
 use anabranch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
-use crate::effect::VersionEffect;
+use crate::effect::{TreeEffect, VersionEffect};
 use crate::stamp::{Sequence, Stamp};
-use crate::{Ancestors, Branch, Commit, CommitContent, CommitId, CommitKind, Parent};
+use crate::{Ancestors, Branch, Commit, CommitContent, CommitId, CommitKind, Parent, RowDelta};
 
 /// Names one entry of a log. The default names the empty start that all logs share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -205,6 +205,22 @@ impl Entry {
 
     pub(crate) fn get_effect(&self, version: SchemaVersion) -> Option<&VersionEffect> {
         self.effects.iter().find(|effect| effect.version == version)
+    }
+
+    /// Returns the net changes to the rows of `version` in the selected tables, or `None` if the entry
+    /// replaces one of their trees.
+    pub fn list_row_changes(
+        &self,
+        version: SchemaVersion,
+        is_selected: impl Fn(TableId) -> bool,
+    ) -> Option<Vec<(RowId, RowDelta)>> {
+        let Some(effect) = self.get_effect(version) else { return Some(Vec::new()) };
+        let mut selected = effect.head.iter().filter(|(table, _)| is_selected(**table));
+        selected.all(|(_, it)| !matches!(it, TreeEffect::Replace { .. })).then(|| {
+            (effect.list_head_deltas(&self.commits).filter(|(table, ..)| is_selected(*table)))
+                .map(|(table, key, delta)| (RowId { table, key: key.clone() }, delta.clone()))
+                .collect()
+        })
     }
 
     /// Returns each commit with its stamp.

@@ -36,8 +36,7 @@ pub(crate) fn keep_pulled(
     let mut last_code: Option<ErrorCode> = None;
     while !should_stop.load(Ordering::Relaxed) {
         match pull_new_commits(storage, connections, options) {
-            Ok(true) => last_code = None,
-            Ok(false) => std::thread::sleep(POLL_INTERVAL),
+            Ok(()) => last_code = None,
             Err(error) => {
                 if last_code.replace(error.get_code()) != Some(error.get_code())
                     && let Some(warn) = &storage.get_options().warnings
@@ -53,18 +52,24 @@ pub(crate) fn keep_pulled(
     }
 }
 
-/// Returns false if a stopped merge waits for its user, whose choices a pull would replace.
+/// Fails if a stopped merge waits for its user, whose choices a pull would replace.
 fn pull_new_commits(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     options: FollowOptions,
-) -> Result<bool> {
+) -> Result<()> {
     if !wait_for_commit(storage, connections, options.remote, POLL_INTERVAL)? {
-        return Ok(true);
+        return Ok(());
     }
-    if storage.read_state()?.stopped_merge.is_some() {
-        return Ok(false);
+    let workspace = storage.load_workspace()?;
+    if workspace.read_stopped_merge()?.is_some_and(|it| !it.is_outdated_pull(&workspace)) {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::Conflict,
+            "the clone has a merge that has stopped at conflicts",
+            "finish it with `anabranch resolve`, or run `anabranch merge --abort`",
+        ));
     }
+    drop(workspace);
     let start_time = Instant::now();
     match pull_without_report(storage, connections, options.remote) {
         Err(Error::SchemaVersion(VersionError::Older { .. })) if options.should_migrate => {
@@ -73,5 +78,5 @@ fn pull_new_commits(
         result => drop(result?),
     }
     std::thread::sleep(MIN_PULL_INTERVAL.saturating_sub(start_time.elapsed()));
-    Ok(true)
+    Ok(())
 }

@@ -3,6 +3,7 @@
 //! The remote lists the changes, so a watcher needs neither the clone's rows nor its schema version.
 
 mod following;
+mod overlap;
 mod waiting;
 mod watcher;
 

@@ -1,22 +1,22 @@
 //! Reads the feed one page at a time.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{CommitId, RowDelta};
+use anabranch_history::RowDelta;
 use anabranch_protocol::{
     Cursor, DatabaseId, FeedCommit, FeedCommitInfo, FeedPage, FeedRequest, FeedSelection,
     RemoteClient,
 };
 use anabranch_table::{RowId, Schema, SchemaVersion};
-use anabranch_tree::Direction;
 
+use super::overlap::{Overlap, Replacements, find_overlap};
 use crate::connections::ConnectionCache;
 use crate::remote::open_client;
-use crate::storage::{CloneStorage, Workspace};
+use crate::storage::CloneStorage;
 use crate::{Error, Result, RowDifference};
 
 /// Where a [`Watcher`] starts.
@@ -56,7 +56,7 @@ pub struct WatchOptions<'a> {
 }
 
 /// The branch and the table that are watched.
-struct FeedSource {
+pub(super) struct FeedSource {
     client: Arc<RemoteClient>,
     branch_name: String,
     database_id: Option<DatabaseId>,
@@ -64,7 +64,11 @@ struct FeedSource {
 }
 
 impl FeedSource {
-    fn read_page(&self, request: FeedRequest) -> Result<FeedPage> {
+    pub(super) fn get_table_name(&self) -> Option<&str> {
+        self.table.as_deref()
+    }
+
+    pub(super) fn read_page(&self, request: FeedRequest) -> Result<FeedPage> {
         let request =
             FeedRequest { database_id: self.database_id, table: self.table.clone(), ..request };
         self.client.read_feed(&self.branch_name, request).map_err(|error| match error.get_code() {
@@ -89,8 +93,7 @@ pub struct Watcher {
     pending: VecDeque<FeedCommit>,
     page_cursor: Cursor,
     schema: Arc<Schema>,
-    /// The commits that the clone had pushed and not pulled at the start.
-    known_commits: HashSet<CommitId>,
+    overlap: Overlap,
 }
 
 /// A commit that the remote has acknowledged.
@@ -112,6 +115,8 @@ pub struct Changes {
     cursor: Cursor,
     received: std::vec::IntoIter<(RowId, RowDelta)>,
     continuation: Option<RowId>,
+    /// For the rows after `continuation`.
+    replacements: Replacements,
 }
 
 /// Implements [`crate::Repository::watch`].
@@ -122,44 +127,34 @@ pub(crate) fn start_watcher(
 ) -> Result<Watcher> {
     let workspace = storage.load_workspace()?;
     let remote = connections.get_remote_branch(&workspace, options.remote)?;
-    let (cursor, known_commits) = match options.start {
-        WatchStart::Clone => {
-            (Some(workspace.state.branch.published.into()), list_unpulled_commits(&workspace)?)
-        }
-        WatchStart::Now => (None, HashSet::new()),
-        WatchStart::After(cursor) => (Some(cursor), HashSet::new()),
+    let cursor = match options.start {
+        WatchStart::Clone => Some(workspace.state.branch.published.into()),
+        WatchStart::Now => None,
+        WatchStart::After(cursor) => Some(cursor),
     };
-    let source = FeedSource {
+    let source = Arc::new(FeedSource {
         // A client of its own, without the leader's address, spreads watchers over the nodes.
         client: open_client(remote.client.get_url().clone(), storage.get_options(), None)?,
         branch_name: remote.upstream.branch,
         database_id: remote.database_id,
         table: options.table.map(str::to_owned),
-    };
+    });
     let page = source.read_page(FeedRequest { cursor, ..FeedRequest::default() })?;
     let cursor = cursor.unwrap_or(page.cursor);
+    let overlap = match options.start {
+        WatchStart::Clone => find_overlap(&workspace, &source)?,
+        _ => Overlap::default(),
+    };
     let mut watcher = Watcher {
-        source: Arc::new(source),
+        source,
         cursor,
         pending: VecDeque::new(),
         page_cursor: cursor,
         schema: Arc::default(),
-        known_commits,
+        overlap,
     };
     watcher.add_page(page);
     Ok(watcher)
-}
-
-/// Returns the clone's own commits that the remote has acknowledged after the last pull.
-fn list_unpulled_commits(workspace: &Workspace) -> Result<HashSet<CommitId>> {
-    let (branch, mut ids) = (&workspace.state.branch, HashSet::new());
-    let (nodes, indexes) = (workspace.stores.get_nodes(), branch.published.index + 1..=u64::MAX);
-    for entry in workspace.get_head().read_entries(nodes, indexes, Direction::Forward)? {
-        let entry = entry?;
-        let positions = entry.first_position..branch.progress.pushed_position;
-        ids.extend(positions.zip(&entry.commits).map(|(_, accepted)| accepted.commit.id()));
-    }
-    Ok(ids)
 }
 
 impl Watcher {
@@ -191,15 +186,11 @@ impl Watcher {
 
     /// Returns the next commit if it has been received. It makes no request.
     pub fn take_commit(&mut self) -> Option<WatchedCommit> {
-        let FeedCommit { info, changes, continuation } = self.pending.pop_front()?;
+        let commit = self.pending.pop_front()?;
+        let info = commit.info.clone();
         self.cursor = info.cursor;
-        let changes = Changes {
-            source: Arc::clone(&self.source),
-            schema: Arc::clone(&self.schema),
-            cursor: info.cursor,
-            received: changes.into_iter(),
-            continuation,
-        };
+        let replacements = self.overlap.replacements.remove(&info.id).unwrap_or_default();
+        let changes = Changes::new(&self.source, &self.schema, commit, replacements);
         Some(WatchedCommit { info, remote_schema_version: self.schema.version, changes })
     }
 
@@ -216,7 +207,7 @@ impl Watcher {
 
     fn add_page(&mut self, page: FeedPage) {
         let commits = page.commits.into_iter();
-        self.pending.extend(commits.filter(|it| !self.known_commits.remove(&it.info.id)));
+        self.pending.extend(commits.filter(|it| !self.overlap.known_commits.remove(&it.info.id)));
         self.page_cursor = page.cursor;
         if let Some(schema) = page.schema {
             self.schema = schema;
@@ -225,16 +216,49 @@ impl Watcher {
 }
 
 impl Changes {
+    pub(super) fn new(
+        source: &Arc<FeedSource>,
+        schema: &Arc<Schema>,
+        commit: FeedCommit,
+        replacements: Replacements,
+    ) -> Self {
+        let mut changes = Self {
+            source: Arc::clone(source),
+            schema: Arc::clone(schema),
+            cursor: commit.info.cursor,
+            received: Vec::new().into_iter(),
+            continuation: None,
+            replacements,
+        };
+        changes.receive_page(commit);
+        changes
+    }
+
+    fn receive_page(&mut self, FeedCommit { mut changes, continuation, .. }: FeedCommit) {
+        if !self.replacements.is_empty() {
+            let mut rows = Replacements::from_iter(changes.drain(..).map(|it| (it.0, Some(it.1))));
+            let is_in_page = |row: &RowId| continuation.as_ref().is_none_or(|last| row <= last);
+            rows.extend(self.replacements.extract_if(.., |row, _| is_in_page(row)));
+            changes.extend(rows.into_iter().filter_map(|(row, delta)| Some((row, delta?))));
+        }
+        (self.received, self.continuation) = (changes.into_iter(), continuation);
+    }
+
     /// Returns whether all remaining changes have been downloaded.
     pub fn is_received(&self) -> bool {
         self.continuation.is_none()
     }
 
     fn read_next(&mut self) -> Result<Option<RowDifference>> {
+        let Some((row, delta)) = self.read_delta()? else { return Ok(None) };
+        let table = self.schema.require_table(row.table)?;
+        RowDifference::new(self.schema.version, table, &row.key, delta).map(Some)
+    }
+
+    pub(super) fn read_delta(&mut self) -> Result<Option<(RowId, RowDelta)>> {
         loop {
-            if let Some((row, delta)) = self.received.next() {
-                let table = self.schema.require_table(row.table)?;
-                return RowDifference::new(self.schema.version, table, &row.key, delta).map(Some);
+            if let Some(change) = self.received.next() {
+                return Ok(Some(change));
             }
             let Some(row) = self.continuation.clone() else { return Ok(None) };
             let mut page = self.source.read_page(FeedRequest {
@@ -247,7 +271,7 @@ impl Changes {
             let commit = page.commits.pop().ok_or_else(|| {
                 Error::refuse(ErrorCode::SchemaVersion, "the watched table has been replaced")
             })?;
-            (self.received, self.continuation) = (commit.changes.into_iter(), commit.continuation);
+            self.receive_page(commit);
         }
     }
 }

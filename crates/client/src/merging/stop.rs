@@ -119,6 +119,12 @@ impl StoppedMerge {
     pub fn is_pull(&self) -> bool {
         matches!(self.source, MergeSource::Remote { .. })
     }
+
+    /// Returns whether this is a pull without choices whose clone has changed, so that its conflicts may be gone.
+    pub fn is_outdated_pull(&self, workspace: &Workspace) -> bool {
+        let objects = (workspace.state.branch.head, workspace.state.working_set);
+        self.is_pull() && self.signature.is_none() && self.resolved_objects != objects
+    }
 }
 
 impl Record for StoppedMerge {

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anabranch_client::{
     CloneRequest, CommitId, ConflictPolicy, Cursor, ErrorCode, FollowOptions, NamedRow, Options,
-    PushOptions, RowDifference, Side, Value, WatchOptions, WatchStart, WatchedCommit, Watcher,
+    PushOptions, ResetMode, RowDifference, Side, Value, WatchOptions, WatchStart, WatchedCommit,
+    Watcher,
 };
 use anabranch_server::testing::TestCluster;
 use itertools::Itertools;
@@ -134,6 +135,79 @@ fn default_start_omits_exactly_the_commits_that_the_clone_has() {
     let mut watcher = watch(&founder, WatchStart::Clone, None);
     founder.sync();
     assert_eq!(read_ids(&mut watcher), [other_id, unpushed_id]);
+}
+
+#[test]
+fn default_start_leads_from_the_rows_of_a_clone_with_unpulled_commits_to_those_of_the_remote() {
+    let mut adjusted_count = 0;
+    for seed in 0..40 {
+        let (remote, mut random) = (start_remote(), StdRng::seed_from_u64(seed));
+        let [reader, other] = ["reader", "other"].map(|name| remote.create_clone(name));
+        let (mut has_other_commit, mut is_adjusted) = (false, false);
+        for _ in 0..10 {
+            let is_reader = random.random_bool(0.5);
+            let clone = if is_reader { &reader } else { &other };
+            for _ in 0..2 {
+                drop(clone.run_script(&generate_statement(&mut random), Default::default()));
+            }
+            if !clone.get_status().unwrap().is_dirty {
+                continue;
+            }
+            clone.commit("Edit").unwrap();
+            if !is_reader {
+                other.repository.sync(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+                has_other_commit = true;
+            } else if reader.push(PushOptions::default()).is_err() {
+                reader.reset("HEAD~1", ResetMode::Hard).unwrap();
+            } else if random.random_bool(0.1) {
+                reader.merge("origin/main", ConflictPolicy::Stop).unwrap();
+            } else {
+                is_adjusted |= has_other_commit;
+            }
+        }
+        adjusted_count += usize::from(is_adjusted);
+        other.sync();
+        for table in [None, Some("issues")] {
+            let (mut replica, mut expected) = (Replica::read(&reader), Replica::read(&other));
+            replica.apply(&mut watch(&reader, WatchStart::Clone, table));
+            for rows in [&mut replica, &mut expected] {
+                rows.0.retain(|(name, _), _| table.is_none_or(|table| table == name));
+            }
+            assert_eq!(replica, expected, "seed {seed}");
+        }
+    }
+    assert!(adjusted_count > 20, "{adjusted_count}");
+}
+
+#[test]
+fn default_start_adjusts_a_line_of_several_pages() {
+    let remote = start_remote();
+    let [reader, other] = ["reader", "other"].map(|name| remote.create_clone(name));
+    other.commit_sql(&format!("{} {INCREMENT}", format_event_insert(40_000)));
+    other.sync();
+    reader.commit_sql(&format!("INSERT INTO comments VALUES ('c', 'a'); {INCREMENT}"));
+    reader.push(PushOptions::default()).unwrap();
+    other.sync();
+    let mut replica = Replica::read(&reader);
+    assert_eq!(replica.apply(&mut watch(&reader, WatchStart::Clone, None)).len(), 1);
+    assert!(replica == Replica::read(&other));
+}
+
+#[test]
+fn default_start_asks_for_a_pull_only_if_a_bulk_commit_follows_an_unpulled_one() {
+    let remote = start_remote();
+    let [reader, other] = ["reader", "other"].map(|name| remote.create_clone(name));
+    reader.commit_sql(&format_event_insert(12_000));
+    reader.push(PushOptions::default()).unwrap();
+    let other_id = other.commit_sql(INCREMENT);
+    other.sync();
+    assert_eq!(read_ids(&mut watch(&reader, WatchStart::Clone, None)), [other_id]);
+    reader.commit_sql(INCREMENT);
+    reader.push(PushOptions::default()).unwrap();
+    assert_fails(reader.watch(WatchOptions::default()).map(drop), ErrorCode::Limit);
+    assert_eq!(read_ids(&mut watch(&reader, WatchStart::Clone, Some("issues"))), [other_id]);
+    reader.try_pull().unwrap();
+    assert_eq!(read_ids(&mut watch(&reader, WatchStart::Clone, None)), []);
 }
 
 #[test]

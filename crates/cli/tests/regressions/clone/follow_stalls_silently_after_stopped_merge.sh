@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # `serve --follow` either pulls a new commit or prints a warning, also after a branch merge in its clone has stopped.
-# Cause: pull_new_commits (client/src/feed/following.rs) returns Ok(false) for any stopped merge, which keep_pulled does not report.
 # CONTROL=1 aborts the merge.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO issues VALUES (1, 'old')" a b

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # `serve --follow` resumes once a client has taken back the uncommitted change that conflicted with a pulled commit.
-# Cause: the follower never pulls while the clone records a stopped merge, even its own, which has no choices and no conflict left.
 # CONTROL=1 takes the change back with `reset --hard`, which also removes that record.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT)" "INSERT INTO issues VALUES (1, NULL)" a b

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A copy of a clone's rows equals the remote's after the changes of `watch` are applied, also if the clone has pushed a commit and not pulled.
-# Cause: add_page (client/src/feed/watcher.rs) omits the clone's commit, but the earlier lines have the remote's values without that commit.
 # CONTROL=1 pulls after the claim.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT, views INTEGER DEFAULT 0 MERGE SUM)" \

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Without --since, `watch` omits a commit that the clone has from `merge origin/main`.
-# Cause: start_watcher (client/src/feed/watcher.rs) starts at the last pull, and list_unpulled_commits names only pushed commits.
 # CONTROL=1 takes the commit with `pull`.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY)" "INSERT INTO issues VALUES (1)" a b

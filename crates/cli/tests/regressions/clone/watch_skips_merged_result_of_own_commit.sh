@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A copy that starts from the clone's rows and applies the changes of `watch` without --since equals the remote's rows, also if
 # the clone has made a claim since its last pull.
-# Cause: the watcher omits the clone's acknowledged commits, but lists the earlier ones with the remote's values, which lack them.
 # CONTROL=1 pulls before it copies the rows.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, views INTEGER NOT NULL MERGE SUM)" "INSERT INTO issues VALUES (1, 'old', 0)" a b

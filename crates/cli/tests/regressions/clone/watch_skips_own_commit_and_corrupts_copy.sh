@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A copy of a clone's rows equals the remote's rows after the changes that `watch` prints for that clone, also if the clone has
 # pushed a claim and has not pulled since. Refusing to watch such a clone is right too.
-# Cause: the watcher omits the lines of the clone's pushed commits, but the earlier lines have the values from before those commits.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT); CREATE TABLE totals (id INTEGER PRIMARY KEY, n INTEGER MERGE SUM)" \

@@ -20,6 +20,7 @@ const POLL_INTERVALS: RangeInclusive<Duration> =
 pub struct Lock {
     file: Arc<dyn File>,
     range: Range<u64>,
+    process_id: u32,
 }
 
 impl Lock {
@@ -32,14 +33,17 @@ impl Lock {
         timeout: Duration,
     ) -> io::Result<Option<Self>> {
         let is_acquired = wait_until(timeout, || file.try_lock(range.clone(), mode))?;
-        Ok(is_acquired.then(|| Self { file, range }))
+        Ok(is_acquired.then(|| Self { file, range, process_id: std::process::id() }))
     }
 }
 
 impl Drop for Lock {
     fn drop(&mut self) {
         // Closing is not enough: a child process shares the descriptor between fork and exec.
-        let _ = self.file.unlock(self.range.clone());
+        // A forked child drops its copy of this value, and would release the lock of its parent.
+        if self.process_id == std::process::id() {
+            let _ = self.file.unlock(self.range.clone());
+        }
     }
 }
 

@@ -331,9 +331,17 @@ impl StateFile {
     }
 
     /// Makes `current`, the newest state, durable. A writer that finds its change already made calls
-    /// this before it reports success.
+    /// this before it reports success. Like every write, it fails if another state has replaced `current`.
     pub fn make_durable(&self, current: &State) -> Result<()> {
-        if current.is_durable() || self.read_marker()?.generation == current.generation {
+        let marker = self.read_marker()?;
+        // The lock should rule this out. Any write from `current` would erase a confirmed state.
+        let has_other_checksum = marker.checksum != 0 && marker.checksum != current.checksum;
+        if marker.generation > current.generation
+            || (marker.generation == current.generation && has_other_checksum)
+        {
+            return Err(StoreError::StaleHandle(self.path.clone()));
+        }
+        if current.is_durable() || marker.generation == current.generation {
             return Ok(());
         }
         // A sync alone is not enough: a failed sync leaves pages clean but unwritten. The bytes stay

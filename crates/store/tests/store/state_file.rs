@@ -51,6 +51,22 @@ fn write_costs_one_sync_and_checks_the_limit() {
 }
 
 #[test]
+fn state_that_another_writer_has_replaced_is_not_written_again() {
+    let disk = SimulatedFileSystem::new(0);
+    let file = create(&disk);
+    let outdated = file.read().unwrap();
+    for generation in 2..5 {
+        assert_eq!(write_next(&open(&disk.spawn_process())).unwrap(), generation);
+        let results = [
+            file.replace(&outdated, StateContents::new(&[], b"lost")),
+            file.annotate(&outdated, b"a"),
+        ];
+        assert!(results.iter().all(|it| matches!(it, Err(StoreError::StaleHandle(_)))));
+        assert_eq!(read_generation(&file), generation);
+    }
+}
+
+#[test]
 fn two_interrupted_writers_and_a_power_loss_keep_the_acknowledged_state() {
     for seed in 0..5000 {
         let disk = SimulatedFileSystem::new(seed);

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A confirmed write survives if a Python process that holds the clone's lock forks a child, which uses no connection and exits.
-# Cause: the exiting child drops its copy of the lock, whose F_UNLCK acts on the open file description that it shares with its
-# parent. Another process then writes, and the parent's commit overwrites that state.
 # CONTROL=1 leaves out the fork.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import anabranch" 2>/dev/null || { echo "requires the package anabranch; set PYTHON"; exit 77; }

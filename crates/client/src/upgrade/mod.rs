@@ -30,6 +30,7 @@ use anabranch_table::SchemaVersion;
 
 pub use self::abort::AbortReport;
 pub(crate) use self::abort::abort_migration;
+use self::adoption::find_publication;
 use self::apply::apply_migration;
 pub(crate) use self::branch_local_tables::{keep_local_writes, prepare_local_tables};
 pub(crate) use self::check::check_migrations;
@@ -192,7 +193,13 @@ pub(crate) fn prepare_migration(
         let mirrors = connections.open_origin_mirrors(stores, state, &state.branch)?;
         mirrors.fetch_mirror(VersionRange::from_version(file.version))?;
     } else if workspace.get_version() < file.version {
-        let plan = workspace.get_history().compile_plan(workspace.get_head(), file)?;
+        let mut plan = workspace.get_history().compile_plan(workspace.get_head(), file)?;
+        // A new file gets the checks of `migrate`, which takes this result.
+        if matches!(source, MigrationSource::Files(_))
+            && find_publication(connections, &workspace, file).is_none()
+        {
+            plan = Plan::compile(plan.previous_schema(), file)?.into();
+        }
         workspace.get_or_compute_run(&RunCache::new(&workspace.stores.mirror_store, &plan))?;
     }
     Ok(Some(file.version))

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # An unpublished type change fails for text with a leading zero, also after `migrate --prepare`.
-# Cause: --prepare stores the run of the lenient plan, and the strict plan reuses it because both have one hash.
 . "$(dirname "$0")/../common.sh"
 # A store keeps the run of a database with at least 5,000 rows.
 create_local_database "CREATE TABLE addresses (id INTEGER PRIMARY KEY, postal_code TEXT)" \

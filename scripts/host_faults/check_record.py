@@ -37,6 +37,10 @@ def list_violations(events: list[Json]) -> Iterator[str]:
     for event in events:
         if event.get("code") in ("crash", "timeout", "internal", "corrupt", "history_mismatch"):
             yield f"typed error: {event['arguments']} at {event['time']}: {get_message(event)}"
+        if event["kind"] == "mismatch":
+            yield f"wrong replay: {event['path']} records a wrong tail"
+        if "wrong rows" in event.get("stderr", ""):
+            yield f"wrong replay: at {event['time']}: {event['stderr']}"
 
 
 def check_run(directory: Path) -> int:

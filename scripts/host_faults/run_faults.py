@@ -96,7 +96,14 @@ class Run:
             self.run_as_admin(0, "push", "--upgrade")
             self.recorder.record_event("switch", url=self.urls[0], version=version)
 
+    def record_mismatches(self, host: Host) -> None:
+        """Records the files that a store leaves when it replaces rows that it has computed wrongly."""
+        for path in run_shell(f"find {host.name} -name '*mismatch*'", check=False).splitlines():
+            self.recorder.record_event("mismatch", path=path)
+
     def inject_host_fault(self, fault: str, host: Host, generator: random.Random) -> None:
+        # The fault may remove such a file.
+        self.record_mismatches(host)
         if fault in ("kill_background", "pause_background"):
             for _ in range(4):
                 process_ids = list(host.list_background_processes())
@@ -202,6 +209,8 @@ class Run:
         wait_until(lambda: all(server.operations == operations for server in self.servers))
         for index, url in enumerate(self.urls):
             self.record_final_rows(f"final{index}", url)
+        for host in self.hosts:
+            self.record_mismatches(host)
 
     def run_workload(self) -> None:
         start_thread, faults = self.recorder.start_thread, self.options.faults.split(",")

@@ -131,6 +131,8 @@ CORRUPTIONS: list[tuple[str, Corruption]] = [
     ("wait", partial(report_empty_wait, wait_s=-1)),
     ("expired root", lambda it: it.commands[-1].update(code="root_expired")),
     ("typed error", lambda it: it.commands[-1].update(code="crash")),
+    ("wrong replay", lambda it: it.commands[-1].update(stderr="may have returned wrong rows")),
+    ("wrong replay", lambda it: it.faults[-1].update(kind="mismatch", path="host0/store")),
 ]
 
 

@@ -179,11 +179,13 @@ impl Product {
     }
 }
 
-/// Returns the line of `stderr` which says that a clone copied a version that it could not compute.
-/// No fault that a scenario injects justifies that.
-pub fn find_copy_warning(stderr: &[u8]) -> Option<String> {
+/// Returns the line of `stderr` which says that a clone copied a version that it could not compute, or
+/// that its host computed wrong rows. No fault that a scenario injects justifies that.
+pub fn find_repair_warning(stderr: &[u8]) -> Option<String> {
     let text = String::from_utf8_lossy(stderr);
-    text.lines().find(|line| line.contains("copied schema version")).map(str::to_owned)
+    let is_repair =
+        |line: &&str| ["copied schema version", "wrong rows"].iter().any(|it| line.contains(it));
+    text.lines().find(is_repair).map(str::to_owned)
 }
 
 fn parse_timing(stderr: &[u8]) -> Option<Timing> {
@@ -195,7 +197,7 @@ fn parse_timing(stderr: &[u8]) -> Option<Timing> {
 }
 
 fn classify_output(output: &Output, json: &Value) -> Outcome {
-    if let Some(warning) = find_copy_warning(&output.stderr) {
+    if let Some(warning) = find_repair_warning(&output.stderr) {
         return Outcome::Malformed(warning);
     }
     let error = &json["error"];
@@ -290,7 +292,10 @@ mod tests {
         let in_doubt = r#"echo '{"error": {"code": "in_doubt", "message": "m"}}'; exit 6"#;
         assert!(run_script(in_doubt, BULK_TIMEOUT, None).is_indeterminate());
         let copy = "echo {}; echo 'warning: copied schema version 2 from the remote' >&2";
-        for script in [&format!("{refusal} 0"), copy, "echo text", "exit 101", "kill -KILL $$"] {
+        let repair = "echo {}; echo 'warning: recent reads may have returned wrong rows' >&2";
+        for script in
+            [&format!("{refusal} 0"), copy, repair, "echo text", "exit 101", "kill -KILL $$"]
+        {
             assert!(matches!(run_script(script, BULK_TIMEOUT, None), Outcome::Malformed(_)));
         }
     }

@@ -25,6 +25,8 @@ mod entry_changes;
 mod error;
 mod group_testing;
 mod history;
+#[cfg(feature = "injected-faults")]
+mod injected_fault;
 mod legacy;
 mod log;
 mod log_records;

@@ -321,6 +321,8 @@ impl History {
                     Ok((*id, effect.take_row_changes(nodes, table, &rows, direction)?))
                 });
             let head_changes = head_changes?;
+            #[cfg(feature = "injected-faults")]
+            let head_changes = crate::injected_fault::drop_update(nodes, head_changes);
             head.apply_changes(nodes, &head_changes)?;
             if row_count >= parallel_row_count && nodes.get_delta_scope().is_some() {
                 // Freeing the rows would take a noticeable part of a large pull.

@@ -121,6 +121,7 @@ pub fn check_run(
     let mut verdict = Verdict::default();
     for host in &run.hosts {
         verdict.add_result(Promise::Liveness, host.error.as_ref());
+        verdict.add_result(Promise::CorrectReplay, host.replay_error.as_ref());
     }
     verdict.add_result(Promise::Liveness, run.simulation_error.as_ref());
     let workload = &run.hosts[0].workload;

@@ -14,6 +14,7 @@ pub enum Promise {
     FreshPulls,
     AppliedOnce,
     EqualRoots,
+    CorrectReplay,
     RepeatableMigrations,
     CompleteReads,
     OldClientsRefused,
@@ -31,7 +32,7 @@ pub enum Promise {
 }
 
 impl Promise {
-    /// The promises that the tracker workload exercises. Only fault runs check the others.
+    /// The promises that the commands of the tracker workload exercise. Hosts and fault runs check the others.
     const TRACKER: [Self; 13] = [
         Self::Durability,
         Self::FreshPulls,
@@ -54,6 +55,7 @@ impl Promise {
             Self::FreshPulls => "An acknowledged commit is in every later pull",
             Self::AppliedOnce => "No commit applies twice",
             Self::EqualRoots => "Equal commits and version give equal roots",
+            Self::CorrectReplay => "No host has to replace rows that it replayed",
             Self::RepeatableMigrations => "A rerun or resumed migration equals one clean run",
             Self::CompleteReads => "A read is complete or a typed error",
             Self::OldClientsRefused => "An old client is refused and never merged",

@@ -20,9 +20,9 @@ use super::cost::HostCost;
 use super::recorded_clone::RecordedClone;
 use super::{HostConfig, Progress, Task, join_thread, run_concurrently};
 use crate::dataset::schema::FINAL_VERSION;
-use crate::files::measure_disk_use;
+use crate::files::{measure_disk_use, visit_files};
 use crate::process::Process;
-use crate::product::{Product, find_copy_warning, get_first_cell};
+use crate::product::{Product, find_repair_warning, get_first_cell};
 use crate::record::{Recorder, SyncCause};
 use crate::time::{
     MILLISECOND, SECOND, check_interrupt, convert_to_seconds, get_time, retry_until,
@@ -45,6 +45,8 @@ pub struct HostSummary {
     pub start_time: u64,
     /// Why the host did not finish, if it did not.
     pub error: Option<String>,
+    /// The evidence that one of its stores has computed wrong rows.
+    pub replay_error: Option<String>,
     /// The cost before the rollout, if there was such a period, and during it.
     pub steady_cost: Option<HostCost>,
     pub rollout_cost: Option<HostCost>,
@@ -186,6 +188,7 @@ impl Host {
             host_count: self.config.host_count,
             start_time,
             error: result.err().map(|error| format!("{error:#}")),
+            replay_error: self.find_mismatch_record()?,
             steady_cost,
             rollout_cost,
             initial_disk_bytes: self.initial_disk_bytes,
@@ -230,10 +233,23 @@ impl Host {
                     serde_json::to_vec_pretty(&status["messages"])?
                 }
             };
-            let warning = find_copy_warning(&log);
+            let warning = find_repair_warning(&log);
             ensure!(warning.is_none(), "the fetch daemon of agent {agent} printed {warning:?}");
         }
         Ok(())
+    }
+
+    /// A store that finds its tail wrong repairs itself, and its daemon's warning can vanish. The file stays.
+    fn find_mismatch_record(&self) -> Result<Option<String>> {
+        let mut message = None;
+        for name in ["clones", "stores"] {
+            visit_files(&self.config.work_directory.join(name), &mut |path, _| {
+                if path.file_name().is_some_and(|it| it.to_string_lossy().contains("mismatch")) {
+                    message = Some(format!("{} records a wrong tail", path.display()));
+                }
+            })?;
+        }
+        Ok(message)
     }
 
     fn start_daemons(&self) -> Result<Vec<Process>> {

@@ -34,6 +34,7 @@ enum InjectedFault {
     AcknowledgeBeforeQuorum,
     StaleRead,
     AcceptOldClient,
+    WrongDelta,
 }
 
 impl InjectedFault {
@@ -43,6 +44,7 @@ impl InjectedFault {
             Self::AcknowledgeBeforeQuorum => Promise::Durability,
             Self::StaleRead => Promise::FreshPulls,
             Self::AcceptOldClient => Promise::OldClientsRefused,
+            Self::WrongDelta => Promise::CorrectReplay,
         }
     }
 }
@@ -66,7 +68,7 @@ pub struct FaultOptions {
     /// Damage the disk of every node in turn, each once the cluster has healed, and inject no other fault
     #[arg(long = "rotate", conflicts_with = "injected_fault")]
     is_rotation: bool,
-    /// Activate a bug in the server, and succeed only if the checker catches it
+    /// Activate a bug in the product, and succeed only if the checker catches it
     #[arg(long = "inject", value_enum, value_name = "NAME")]
     injected_fault: Option<InjectedFault>,
     /// Parent of each schedule's directory, which is kept if the schedule fails

@@ -1,10 +1,10 @@
-//! Continues the work that `scripts/fixtures/delivery.sh` archived with release 0.3.0.
+//! Continues the work that `scripts/fixtures/delivery.sh` archived with the build 7ea545e.
 
 use serde_json::json;
 
 use crate::compatibility::{Fixture, query_csv};
 
-const ARCHIVE: &str = "delivery/0.3.0.txt";
+const ARCHIVE: &str = "delivery/7ea545e.txt";
 const EDITED_ISSUES_QUERY: &str =
     "SELECT * FROM issues WHERE coalesce(title, owner) IS NOT NULL OR views > 0 OR id > 299";
 

@@ -31,8 +31,15 @@ start_step() {
   $is_concurrent || wait
 }
 
+# list_failed_cases LOG_FILE: prints the tests, scripts and seeds that the log reports as failed.
+list_failed_cases() {
+  sed -nE -e 's/^ *(FAIL|TIMEOUT|ABORT|SIG[A-Z]+|LEAK-FAIL) \[[^]]*\] (\([^)]*\) )?/\1 /p' -e 's/^test (.*) \.\.\. FAILED$/FAIL \1/p' \
+    -e '/^(UNEXPECTED (PASS|FAILURE)|CHANGED FAILURE|MISSING PREREQUISITE|TIMEOUT|SETUP ERROR|FAILED|VIOLATION) /p' \
+    -e '/^Seeds .* failed|was NOT caught/p' "$1" | cut -c 1-200 | sort -u
+}
+
 # report_steps SUMMARY_PATTERN: prints the output of each failed step, the times of all steps, and the last line of each
-# that matches SUMMARY_PATTERN. Returns 1 unless every step has passed.
+# that matches SUMMARY_PATTERN, and last the names of the failed tests and scripts. Returns 1 unless every step has passed.
 report_steps() {
   local name status start_time duration failed_names=()
   for name in "${step_names[@]}"; do
@@ -48,5 +55,9 @@ report_steps() {
   echo
   for name in "${step_names[@]}"; do grep -hE "$1" "$log_directory/$name.log" | tail -n 1; done
   echo "$((${#step_names[@]} - ${#failed_names[@]})) of ${#step_names[@]} steps passed in $SECONDS s"
-  [ ${#failed_names[@]} = 0 ] || { echo "These steps did not pass: ${failed_names[*]}"; return 1; }
+  for name in "${failed_names[@]}"; do
+    echo "The step $name did not pass"
+    list_failed_cases "$log_directory/$name.log" | sed 's/^/  /'
+  done
+  [ ${#failed_names[@]} = 0 ]
 }

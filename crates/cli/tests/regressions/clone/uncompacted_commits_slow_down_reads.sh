@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A query with many index lookups takes at most 1.2 times the instructions over 16 MB of uncompacted rows that it takes over the same
+# A query with many index lookups takes at most 1.2 times the instructions over 40 MB of uncompacted rows that it takes over the same
 # rows in trees. Cause: deltas above 1 MiB are not merged, and a lookup searches each of them. CONTROL=1 has no tail.
 . "$(dirname "$0")/../common.sh"
 require_programs valgrind
@@ -11,7 +11,7 @@ run_command . clone "$cluster_url/a" tail --store store
 daemon_process_id=$!
 is_following() { [ "$("$binary" -C tail daemon status --json | jq .is_running)" = true ]; }
 wait_until 30 is_following || fail_setup "the daemon has not started: $(<daemon.log)"
-for index in {0..19}; do push_sql a "UPDATE t SET body = randomblob(1000) WHERE id % 50 = $index"; sync_clones tail; done
+for index in {0..49}; do push_sql a "UPDATE t SET body = randomblob(1000) WHERE id % 50 = $index"; sync_clones tail; done
 kill -KILL $daemon_process_id
 run_command . clone "$cluster_url/a" tree --store tree_store
 [ -z "${CONTROL:-}" ] || { rm -r tail; run_command . clone "$cluster_url/a" tail --store tree_store; }

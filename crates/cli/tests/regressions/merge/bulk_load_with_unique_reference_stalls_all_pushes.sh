@@ -7,4 +7,4 @@ create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE);
 push_sql a "INSERT INTO events VALUES (1)"
 [ -z "${CONTROL:-}" ] || sync_clones b
 commit_sql b "$(render_series 200000) INSERT INTO users SELECT i, 'u' || i FROM series; INSERT INTO posts SELECT id, login FROM users"
-assert_prepared_push long run_command b sync
+assert_prepared_push long 1000 run_command b sync

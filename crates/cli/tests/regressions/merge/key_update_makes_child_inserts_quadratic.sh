@@ -10,4 +10,4 @@ done >increments.sql
 run_command a sql -f increments.sql
 [ -n "${CONTROL:-}" ] || commit_sql a "UPDATE projects SET id = 'renamed' WHERE id = 'other'"
 sync_clones a
-assert_prepared_push short run_command b push
+assert_prepared_push short 1000 run_command b push

@@ -11,4 +11,4 @@ run_command c sync --on-conflict ours
 start_serve a
 write_commits 1 8000 2000 "UPDATE users SET views = views + 1 WHERE id = 1"
 commit_sql b "$(render_series 900) INSERT INTO posts SELECT i, 1 FROM series"
-assert_prepared_push short run_command b sync
+assert_prepared_push short 1000 run_command b sync

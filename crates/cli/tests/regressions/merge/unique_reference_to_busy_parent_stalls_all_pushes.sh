@@ -9,4 +9,4 @@ create_database "CREATE TABLE users (id TEXT PRIMARY KEY, login TEXT UNIQUE, vie
 start_serve a
 write_commits 1 8000 2000 "UPDATE users SET views = views + 1"
 commit_sql b "$(render_series 900) INSERT INTO posts SELECT i, 'ada' FROM series"
-assert_prepared_push short run_command b sync
+assert_prepared_push short 1000 run_command b sync

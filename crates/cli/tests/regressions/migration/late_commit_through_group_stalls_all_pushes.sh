@@ -9,4 +9,4 @@ commit_sql b "$(render_series "${LATE_ROW_COUNT:-600}")
   INSERT INTO events SELECT -i, iif(i = 1, '${first_kind:-new}', 'kind' || (i % 3)) FROM series"
 publish_migration a "CREATE TABLE totals (kind TEXT PRIMARY KEY, event_count INTEGER); INSERT INTO totals SELECT kind, count(*) FROM events GROUP BY kind"
 run_command b migrate
-assert_prepared_push short try_command b sync
+assert_prepared_push short 5000 try_command b sync

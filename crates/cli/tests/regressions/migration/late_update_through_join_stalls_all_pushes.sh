@@ -9,4 +9,4 @@ tables="projects JOIN issues"
 publish_migration a "CREATE TABLE tasks (id INTEGER PRIMARY KEY, project TEXT, title TEXT);
   INSERT INTO tasks SELECT issues.id, name, title FROM $tables ON project = projects.id; DROP TABLE issues"
 run_command b migrate
-assert_prepared_push long try_command b push
+assert_prepared_push long 5000 try_command b push

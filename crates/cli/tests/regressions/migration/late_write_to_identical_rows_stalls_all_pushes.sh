@@ -7,4 +7,4 @@ create_database "CREATE TABLE events (id INTEGER PRIMARY KEY, kind TEXT, payload
 commit_sql b "UPDATE events SET kind = 'timeout' WHERE id = 1"
 publish_migration a "ALTER TABLE events REKEY id ON DUPLICATE KEEP"
 run_command b migrate
-assert_prepared_push long try_command b push
+assert_prepared_push long 5000 try_command b push

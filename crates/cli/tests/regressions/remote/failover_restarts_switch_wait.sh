@@ -3,7 +3,7 @@
 # Cause: a new leader waits for an unfinished node for half of the build's whole age, which includes the wait for stores, and does
 # so before it reads `--wait`.
 . "$(dirname "$0")/../common.sh"
-require_idle_machine
+require_idle_machine exclusive
 require_programs taskset
 is_building() { compgen -G "store/*/migration-*.progress" >/dev/null; }
 have_nodes_built() { [ "$(grep -l 'built a schema version.*"version":2' node?.log | wc -l)" = 3 ]; }

@@ -3,6 +3,7 @@
 # Cause: above 10,000 changed rows, RebasedRows::is_unbounded makes the merge evaluate every row that was written at the newer
 # version, in all tables.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine exclusive
 export ANABRANCH_DAEMON=off
 read_node_ticks() { awk '{ print $14 + $15 }' "/proc/${node_process_ids[1]}/stat"; }
 measure_push_ticks() { local ticks=$(read_node_ticks); run_command "$1" push; echo $(($(read_node_ticks) - ticks)); }

@@ -7,9 +7,10 @@ create_database "CREATE TABLE samples (id INTEGER PRIMARY KEY); CREATE TABLE t (
   "$(render_series 4000) INSERT INTO t SELECT i FROM series" a probe
 table=t
 [ -z "${CONTROL:-}" ] || table=samples
-apply_migration a "CREATE LOCAL TABLE lengths (id INTEGER PRIMARY KEY, length INTEGER);
+write_migration a "CREATE LOCAL TABLE lengths (id INTEGER PRIMARY KEY, length INTEGER);
   INSERT INTO lengths SELECT id, length(replace(printf('%0100000d', id), '0', 'ab')) FROM t"
-measure_wall_ms run_command a push --upgrade >upgrade_ms &
+migrate_ms=$(measure_wall_ms run_command a migrate --from a.migrations --priority normal)
+run_command a push --upgrade &
 upgrade_process_id=$!
 stall_ms=$(for ((id = 5000; ; id++)); do
   commit_sql probe "INSERT INTO $table VALUES ($id)"
@@ -17,4 +18,4 @@ stall_ms=$(for ((id = 5000; ; id++)); do
   kill -0 $upgrade_process_id 2>/dev/null || break
 done | compute_maximum)
 wait $upgrade_process_id
-assert_ratio "longest push relative to the upgrade" "$stall_ms" "$(<upgrade_ms)" 0.2
+assert_ratio "longest push relative to one run of the migration" "$stall_ms" "$migrate_ms" 0.2

@@ -3,7 +3,7 @@
 # Cause: a preparation that cannot catch up takes its branch's exclusive lock, and then waits for one of the node's four permits
 # for long merges. Busy rows keep it from catching up here; see limits/late_push_rereads_hot_rows.sh.
 . "$(dirname "$0")/../common.sh"
-require_idle_machine
+require_idle_machine exclusive
 export ANABRANCH_DAEMON=off
 increment="UPDATE counters SET hits = hits + 1"
 # Creates the database NAME and six clones with a late bulk commit each. Their rows are cheap until the migration's setting grows.

@@ -2,7 +2,7 @@
 # A staged version does not multiply the latency of ordinary pushes that need the disk. Needs `fleet`, and TMPDIR on a disk.
 # Cause: each rehearsal calls StateStore::find_staged, which takes the lock that the pipeline holds for a whole round.
 . "$(dirname "$0")/../common.sh"
-require_idle_machine
+require_idle_machine exclusive
 require_programs jq "${binary%/*}/fleet"
 [ "$(stat -f -c %T .)" != tmpfs ] || { echo "requires a TMPDIR whose pages can be evicted"; exit 77; }
 # measure_p99_ms NAME OPTION...: evicts the nodes' segments from the page cache every 5 s of the measurement.

@@ -2,7 +2,7 @@
 # An idle clone at an older version does not multiply the bytes that its store writes for the late rows of other hosts.
 # Cause: every 2 s, WideMirrorRefresher rewrites the rows, the indexes and the migration runs of all older versions.
 . "$(dirname "$0")/../common.sh"
-require_idle_machine
+require_idle_machine exclusive
 measure_size() { du -sb "$1/segments" | cut -f 1; }
 is_following() { "$binary" -C "$1" pull >&2 && "$binary" -C "$1" daemon status --json | jq -e '.branches[0]' >&2; }
 

@@ -426,6 +426,12 @@ impl Plan {
         producers.any(|producer| producer.validation == Validation::RejectLostDigits)
     }
 
+    /// Returns whether a type change accepts text that the plan of [`Plan::compile`] would reject.
+    pub fn has_lenient_conversions(&self) -> bool {
+        let mut producers = self.steps.iter().flat_map(Step::list_producers);
+        producers.any(|producer| producer.validation == Validation::AcceptLostDigits)
+    }
+
     /// Returns the paths that the input rows took in `run`.
     pub fn get_passage<'a>(
         &'a self,

@@ -155,8 +155,10 @@ impl UpgradeCoordinator {
             }
             let (previous, file) = (Arc::clone(plan.previous_schema()), upgrade.migration.clone());
             let compile = move |_: &Storage| Ok(Plan::compile(&previous, &file).ok());
-            let strict = run_blocking(&self.storage, compile).await?;
-            let strict = strict.filter(Plan::has_strict_conversions);
+            let strict = match plan.has_lenient_conversions() {
+                true => run_blocking(&self.storage, compile).await?,
+                false => None,
+            };
             if plan.needs_recomputation()
                 || strict.is_some()
                 || plan.has_local_steps_on_synced_rows()

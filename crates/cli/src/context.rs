@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use anabranch_base::{ErrorCode, Timer};
@@ -19,8 +19,9 @@ pub struct Context {
     directory: Option<PathBuf>,
     retry_timeout: Option<Duration>,
     silence_timeout: Option<Duration>,
-    /// The handles that the shell's subcommands open later are not kept, and so close their files.
     first_repository: OnceLock<Repository>,
+    /// The later handles, until their outcomes are confirmed.
+    later_repositories: Mutex<Vec<Repository>>,
     timer: Option<Timer>,
     /// The `ANABRANCH_AUTHOR` of a forwarded command.
     pub author: Option<String>,
@@ -36,6 +37,7 @@ impl Context {
             retry_timeout: command_line.retry_timeout,
             silence_timeout: command_line.silence_timeout,
             first_repository: OnceLock::new(),
+            later_repositories: Mutex::default(),
             timer: command_line.timing.then(Timer::start),
             author: None,
             client_factory: None,
@@ -56,6 +58,7 @@ impl Context {
             silence_timeout: self.silence_timeout,
             // Another command may run in a sandbox with mounts of its own.
             defers_push_marks: self.client_factory.is_some(),
+            defers_receipts: true,
             warnings: Some(self.output.create_warning_callback()),
             progress: self.output.create_progress_callback(),
             garbage_collector: GarbageCollector::External(Arc::new(spawn_collector)),
@@ -75,7 +78,21 @@ impl Context {
 
     /// Makes `repository` the command's clone, unless it has one.
     pub fn record_repository(&self, repository: &Repository) {
-        self.first_repository.get_or_init(|| repository.clone());
+        if let Err(later) = self.first_repository.set(repository.clone()) {
+            self.later_repositories.lock().unwrap_or_else(PoisonError::into_inner).push(later);
+        }
+    }
+
+    /// Lets the clone forget the outcomes that the output has delivered: those of the command's result if
+    /// `is_success`, and else those of its error. The output must be flushed.
+    pub fn confirm_outcomes(&mut self, is_success: bool) {
+        let later = self.later_repositories.get_mut().unwrap_or_else(PoisonError::into_inner);
+        for repository in self.first_repository.get().into_iter().chain(&std::mem::take(later)) {
+            let receipt = repository.take_receipt(is_success);
+            if !self.output.has_failed() {
+                receipt.confirm();
+            }
+        }
     }
 
     pub fn get_first_repository(&self) -> Option<&Repository> {
@@ -86,6 +103,7 @@ impl Context {
     pub fn finish(&mut self, result: Result<()>) -> u8 {
         let has_written = self.first_repository.get().is_some_and(Repository::has_written);
         let status = self.output.finish(result, has_written);
+        self.confirm_outcomes(status == 0);
         if let Some(timer) = self.timer.take() {
             let line = format!("{}\n", serde_json::json!({ "timing": timer.stop() }));
             std::io::stderr().write_all(line.as_bytes()).ok();

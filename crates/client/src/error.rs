@@ -67,11 +67,23 @@ pub enum Error {
     /// the cause is an unavailable remote, the error has that class.
     #[error("the write may have taken effect: {0}")]
     InDoubt(#[source] Box<Error>),
+    /// The cause of an [`Error::InDoubt`] of a claim or a script, whose outcome a later sync reports.
+    #[error("{cause}; the ID of its outcome is {id}")]
+    Unsettled {
+        /// The ID under which the sync reports it.
+        id: crate::OutcomeId,
+        /// Whether a session made the request, so that no command reports it.
+        is_in_session: bool,
+        /// Why the operation failed.
+        #[source]
+        cause: Box<Error>,
+    },
     /// A sync or a pull failed after its policy had resolved conflicts. The clone keeps that
     /// resolution, so no later command reports it. The error has the class and the hint of `cause`.
-    #[error("{cause}; before that, the policy resolved {resolved_conflict_count} conflict(s){}{}",
+    #[error("{cause}; before that, the policy resolved {resolved_conflict_count} conflict(s){}{}{}",
         .discarded_writes.iter().map(|write| format!("; it discarded {write}")).collect::<String>(),
-        .accepted_losses.iter().map(|loss| format!("; it accepted {loss}")).collect::<String>())]
+        .accepted_losses.iter().map(|loss| format!("; it accepted {loss}")).collect::<String>(),
+        .outcome_ids.iter().map(|id| format!("; the ID of a resolution is {id}")).collect::<String>())]
     AfterResolution {
         /// The number of conflicts.
         resolved_conflict_count: usize,
@@ -79,6 +91,11 @@ pub enum Error {
         discarded_writes: Vec<crate::ListedWrite>,
         /// The rows whose loss in a migration it has accepted.
         accepted_losses: Vec<crate::AcceptedLoss>,
+        /// The ID of each resolution.
+        outcome_ids: Vec<crate::OutcomeId>,
+        /// Empty once the error has left this crate.
+        #[doc(hidden)]
+        reservations: Vec<crate::Reservation>,
         /// Why the operation failed.
         #[source]
         cause: Box<Error>,
@@ -295,7 +312,7 @@ impl Error {
                 ErrorCode::Unavailable | ErrorCode::NotCached => ErrorCode::Unavailable,
                 _ => ErrorCode::InDoubt,
             },
-            Self::AfterResolution { cause, .. } => cause.get_code(),
+            Self::Unsettled { cause, .. } | Self::AfterResolution { cause, .. } => cause.get_code(),
             Self::Refused { code, .. } => *code,
         }
     }
@@ -311,6 +328,11 @@ impl Error {
             }
             (Self::ClaimLost(_), _) => "run `anabranch pull` to see the current rows",
             (Self::ClaimStale(_), _) => "run `anabranch pull`, then repeat the claim",
+            (Self::InDoubt(cause), _)
+                if matches!(**cause, Self::Unsettled { is_in_session: true, .. }) =>
+            {
+                "sync on this connection, or close it and sync on a new one, to learn the outcome"
+            }
             (Self::InDoubt(_), ErrorCode::Unavailable) => {
                 "run `anabranch sync` to learn the outcome"
             }

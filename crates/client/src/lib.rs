@@ -31,6 +31,7 @@ mod feed;
 mod maintenance;
 mod merging;
 mod options;
+mod outcomes;
 mod pending;
 mod remote;
 mod report_json;
@@ -63,6 +64,7 @@ pub use merging::{
     ResolveReport, Side, WriteListing,
 };
 pub use options::{ClientFactory, GarbageCollector, Options};
+pub use outcomes::{ClaimLoss, OutcomeId, Receipt, Reservation, SettledClaim};
 pub use remote::DEFAULT_REMOTE;
 pub use repository::Repository;
 pub use requests::SettledScript;

@@ -58,6 +58,9 @@ pub struct Options {
     /// Lets the next push skip one disk sync. In exchange, the clone's unpushed commits count as in doubt
     /// in any other mount of its file system, such as in another container, as they do after a reboot.
     pub defers_push_marks: bool,
+    /// Makes an outcome count as delivered only once its [`crate::Receipt`] is confirmed, and not when a
+    /// call returns it. See [`crate::Repository::take_receipt`].
+    pub defers_receipts: bool,
     /// Receives warnings.
     pub warnings: Option<WarningCallback>,
     /// Receives progress reports.
@@ -92,6 +95,7 @@ impl Default for Options {
             priority: None,
             is_sql_read_only: false,
             defers_push_marks: true,
+            defers_receipts: false,
             warnings: None,
             progress: None,
             garbage_collector: GarbageCollector::default(),

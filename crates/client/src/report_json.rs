@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use crate::{
     AcceptedLoss, JsonRow, ListedWrite, MergeReport, MigrateReport, ResolveReport, ResultSet,
-    SettledScript, SyncReport, WriteListing, make_names_distinct,
+    SettledClaim, SettledScript, SyncReport, WriteListing, make_names_distinct,
 };
 
 impl WriteListing {
@@ -58,6 +58,13 @@ impl SyncReport {
             report["settled_scripts"] =
                 self.settled_scripts.iter().map(SettledScript::to_json).collect();
         }
+        if !self.settled_claims.is_empty() {
+            report["settled_claims"] =
+                self.settled_claims.iter().map(SettledClaim::to_json).collect();
+        }
+        if !self.outcome_ids.is_empty() {
+            report["outcome_ids"] = self.outcome_ids.iter().map(ToString::to_string).collect();
+        }
         if let Some(branch) = &self.recovery_branch {
             report["recovery_branch"] = json!(branch);
         }
@@ -66,22 +73,39 @@ impl SyncReport {
 }
 
 impl SettledScript {
-    /// Returns the script's message, and the fields that `anabranch sql --json` has for it.
+    /// Returns the script's ID and message, and the fields that `anabranch sql --json` has for it.
     pub fn to_json(&self) -> Value {
         if let Some((code, message)) = &self.error {
-            return json!({"message": self.message, "error": {"code": code.as_str(), "message": message}});
+            let error = json!({"code": code.as_str(), "message": message});
+            return json!({"id": self.id.to_string(), "message": self.message, "error": error});
         }
         let ResultSet { columns, rows } = self.results.last().cloned().unwrap_or_default();
         let names = make_names_distinct(columns.iter().map(|column| column.name.as_str()));
         let convert_row =
             |row| json!(JsonRow(&names.iter().cloned().zip::<crate::Row>(row).collect()));
         json!({
+            "id": self.id.to_string(),
             "message": self.message,
             "columns": names,
             "rows": rows.into_iter().map(convert_row).collect_vec(),
             "changed_row_count": self.changed_row_count,
             "commit": self.commit.map(|id| id.to_string()),
         })
+    }
+}
+
+impl SettledClaim {
+    /// Returns the claim's ID and message, and its commit or its error.
+    pub fn to_json(&self) -> Value {
+        let mut object = json!({"id": self.id.to_string(), "message": self.message});
+        match &self.result {
+            Ok(commit) => object["commit"] = json!(commit.map(|id| id.to_string())),
+            Err(loss) => {
+                let code = crate::ErrorCode::Conflict.as_str();
+                object["error"] = json!({"code": code, "message": loss.reason})
+            }
+        }
+        object
     }
 }
 

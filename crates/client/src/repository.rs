@@ -112,6 +112,20 @@ impl Repository {
         })
     }
 
+    /// Returns a handle for one client of a process that serves several. The outcomes of its claims,
+    /// scripts and resolutions are reported only to it. Once it and its connections are dropped, those
+    /// that remain go to a later session with the same `name`. It defers its receipts.
+    pub fn create_session(&self, name: &str) -> Result<Self> {
+        Ok(Self { storage: self.storage.create_session(name)?, ..self.clone() })
+    }
+
+    /// Returns the receipt for the outcomes that the calls of this handle have returned since the last one,
+    /// if it [defers its receipts](Options::defers_receipts). Unless `includes_results`, the reader gets
+    /// only the errors of those calls, so the outcomes in their results are reported again.
+    pub fn take_receipt(&self, includes_results: bool) -> crate::Receipt {
+        self.storage.take_receipt(includes_results)
+    }
+
     /// Returns the clone's directory.
     pub fn get_directory(&self) -> &Path {
         self.storage.get_directory()

@@ -147,6 +147,22 @@ impl Transport {
         Ok(self.peeked.front())
     }
 
+    /// Returns whether the client has already closed the connection or said that it will. It does not wait,
+    /// and sends nothing.
+    pub fn is_closing(&mut self) -> bool {
+        if self.peeked.is_empty() {
+            let output = std::mem::take(&mut self.output);
+            let message =
+                self.socket.set_nonblocking(true).map(|()| self.receive_unless_timed_out());
+            self.output = output;
+            let (Ok(Ok(message)), Ok(())) = (message, self.socket.set_nonblocking(false)) else {
+                return true;
+            };
+            self.peeked.extend(message);
+        }
+        matches!(self.peeked.front(), Some(PgWireFrontendMessage::Terminate(_)))
+    }
+
     /// Enforces the size limit, and refuses SQL that is not UTF-8, which the decoder would alter.
     fn check_next_message(&self) -> Result<()> {
         let header = self.input.first_chunk().filter(|_| !self.context.awaiting_frontend_startup);

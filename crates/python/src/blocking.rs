@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use anabranch_client::{Error, ErrorCode, Result};
+use anabranch_client::{Error, ErrorCode, Receipt, Repository, Result};
 use parking_lot::{Mutex, MutexGuard};
 use pyo3::prelude::*;
 
@@ -74,6 +74,28 @@ pub fn run_on_thread<T: Send + 'static>(
             }
         }
     })
+}
+
+/// The result of a call and the receipt for the outcomes in it. If a signal drops it, the next sync reports
+/// those again.
+pub struct Delivery<T>(Result<T>, Receipt);
+
+impl<T> Delivery<T> {
+    /// `result` is that of the last call of `repository` or of its connection.
+    pub fn new(repository: &Repository, result: Result<T>) -> Self {
+        let receipt = repository.take_receipt(result.is_ok());
+        Self(result, receipt)
+    }
+
+    /// Returns the value that `convert` makes of the result, or raises its error.
+    pub fn finish<U>(self, python: Python, convert: impl FnOnce(T) -> PyResult<U>) -> PyResult<U> {
+        let result = match self.0 {
+            Ok(value) => Ok(convert(value)?),
+            Err(error) => Err(convert_error(python, &error)),
+        };
+        self.1.confirm();
+        result
+    }
 }
 
 /// Waits for `mutex`, which another thread or an interrupted call may hold.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
-use crate::blocking::{lock_interruptibly, poll_signals, run_inline, run_on_thread};
+use crate::blocking::{Delivery, lock_interruptibly, poll_signals, run_inline, run_on_thread};
 use crate::values::{convert_parameters, convert_row};
 
 const MAX_CACHED_STATEMENT_COUNT: usize = 256;
@@ -20,6 +20,7 @@ const MAX_CACHED_TEXT_LENGTH: usize = 16 << 10;
 
 #[pyclass(frozen, module = "anabranch._native")]
 pub struct Connection {
+    repository: client::Repository,
     session: Arc<Mutex<client::Connection>>,
     interrupt: InterruptHandle,
     /// By text, each with its number of parameters.
@@ -53,10 +54,12 @@ impl QueryResult {
 }
 
 impl Connection {
-    pub fn new(session: client::Connection) -> Self {
+    pub fn new(repository: client::Repository) -> Result<Self> {
+        let session = repository.connect_sql()?;
         let interrupt = session.get_interrupt_handle();
         interrupt.set_poll(poll_signals);
-        Self { session: Arc::new(Mutex::new(session)), interrupt, statements: Mutex::default() }
+        let session = Arc::new(Mutex::new(session));
+        Ok(Self { repository, session, interrupt, statements: Mutex::default() })
     }
 
     /// Runs a call that may wait for the network. A signal cancels its running statement.
@@ -64,9 +67,13 @@ impl Connection {
         &self,
         python: Python,
         call: impl FnOnce(&mut client::Connection) -> Result<T> + Send + 'static,
-    ) -> PyResult<T> {
-        let session = Arc::clone(&self.session);
-        run_on_thread(python, move || call(&mut session.lock())).inspect_err(|_| {
+    ) -> PyResult<Delivery<T>> {
+        let (repository, session) = (self.repository.clone(), Arc::clone(&self.session));
+        let run = move || {
+            let mut session = session.lock();
+            Ok(Delivery::new(&repository, call(&mut session)))
+        };
+        run_on_thread(python, run).inspect_err(|_| {
             if self.session.is_locked() {
                 self.interrupt.interrupt();
             }
@@ -116,18 +123,20 @@ impl Connection {
             let statement = statement.inspect_err(|_| session.fail_transaction())?;
             if has_side_effects(&statement) && !is_write(&statement) {
                 call = Some(statement);
-                return Ok(Default::default());
+                return Ok(Delivery::new(&self.repository, Ok(Default::default())));
             }
-            execute_statement(&mut session, &statement, &rows, autocommit)
+            let result = execute_statement(&mut session, &statement, &rows, autocommit);
+            Ok(Delivery::new(&self.repository, result))
         })?;
         // A version control function may use the remote.
-        let (result, changed_row_count) = match call {
+        let delivery = match call {
             None => output,
             Some(statement) => self.run_on_thread(python, move |session| {
                 execute_statement(session, &statement, &rows, autocommit)
             })?,
         };
-        QueryResult::new(python, result, changed_row_count, None)
+        delivery
+            .finish(python, |(result, row_count)| QueryResult::new(python, result, row_count, None))
     }
 
     /// With `message`, the script is a claim or, with `is_on_remote`, runs on the leader.
@@ -141,7 +150,7 @@ impl Connection {
         is_on_remote: bool,
     ) -> PyResult<QueryResult> {
         let parameters = convert_parameters(&parameters)?;
-        let (result, report) = self.run_on_thread(python, move |session| {
+        let delivery = self.run_on_thread(python, move |session| {
             let options = ScriptOptions {
                 commit_message: message.as_deref(),
                 is_claim: message.is_some() && !is_on_remote,
@@ -154,8 +163,10 @@ impl Connection {
             let report = session.execute_script(&script, options, &mut result)?;
             Ok((result, report))
         })?;
-        let commit_id = report.commit.map(|id| id.to_string());
-        QueryResult::new(python, result, Some(report.changed_row_count), commit_id)
+        delivery.finish(python, |(result, report)| {
+            let commit_id = report.commit.map(|id| id.to_string());
+            QueryResult::new(python, result, Some(report.changed_row_count), commit_id)
+        })
     }
 
     fn is_in_transaction(&self, python: Python) -> PyResult<bool> {

@@ -11,7 +11,7 @@ use anabranch_client::{
 use anabranch_protocol::RemoteClient;
 use pyo3::prelude::*;
 
-use crate::blocking::run_on_thread;
+use crate::blocking::{Delivery, run_on_thread};
 use crate::connection::Connection;
 use crate::errors::record_warning;
 use crate::feed::Watcher;
@@ -104,8 +104,16 @@ impl Repository {
         })
     }
 
+    /// Returns the handle of one connection, which keeps its outcomes apart from those of others.
+    fn create_session(&self, python: Python) -> PyResult<Self> {
+        self.run(python, |repository| {
+            let name = repository.get_options().author.as_deref().unwrap_or_default();
+            repository.create_session(name).map(Self)
+        })
+    }
+
     fn connect(&self, python: Python) -> PyResult<Connection> {
-        self.run(python, |repository| repository.connect_sql().map(Connection::new))
+        self.run(python, |repository| Connection::new(repository.clone()))
     }
 
     fn sync(&self, python: Python, on_conflict: String, should_migrate: bool) -> PyResult<String> {
@@ -156,7 +164,8 @@ impl Repository {
         call: impl FnOnce(&client::Repository) -> Result<T> + Send + 'static,
     ) -> PyResult<T> {
         let repository = self.0.clone();
-        run_on_thread(python, move || call(&repository))
+        run_on_thread(python, move || Ok(Delivery::new(&repository, call(&repository))))?
+            .finish(python, Ok)
     }
 }
 

@@ -1,7 +1,6 @@
 //! `sync`: pushes, then pulls. The other commands that exchange commits share its report.
 
-use anabranch_client::{SettledScript, SyncReport};
-use itertools::Itertools;
+use anabranch_client::{SettledClaim, SettledScript, SyncReport};
 
 use super::merge::ConflictHandling;
 use super::migrate::print_migration_summary;
@@ -58,17 +57,7 @@ pub fn print_sync_report(report: &SyncReport, output: &mut Output) -> Result<()>
 pub fn print_report(report: &SyncReport, summary: &str, output: &mut Output) -> Result<()> {
     output.print_json(report.to_json())?;
     output.print_line(summary)?;
-    for script in report.settled_scripts.iter().filter(|_| !output.is_json()).collect_vec() {
-        print_settled_script(script, output)?;
-    }
-    if report.resolved_conflict_count > 0 {
-        let conflicts = format_count(report.resolved_conflict_count, "conflict");
-        output.print_line(format_args!("Resolved {conflicts}"))?;
-    }
-    print_writes(&report.writes, output)?;
-    for row in &report.dropped_rows {
-        output.print_line(format_args!("ON DUPLICATE COLLAPSE dropped a late row: {row}"))?;
-    }
+    print_outcomes(report, output)?;
     for version in &report.upgraded_versions {
         output.print_line(format_args!("The remote switched to schema version {version}"))?;
     }
@@ -90,12 +79,40 @@ pub fn print_report(report: &SyncReport, summary: &str, output: &mut Output) -> 
     Ok(())
 }
 
+/// Prints the outcomes that the clone keeps until they are delivered, unless JSON was requested.
+pub fn print_outcomes(report: &SyncReport, output: &mut Output) -> Result<()> {
+    if output.is_json() {
+        return Ok(());
+    }
+    report.settled_scripts.iter().try_for_each(|script| print_settled_script(script, output))?;
+    report.settled_claims.iter().try_for_each(|claim| print_settled_claim(claim, output))?;
+    if report.resolved_conflict_count > 0 {
+        let conflicts = format_count(report.resolved_conflict_count, "conflict");
+        output.print_line(format_args!("Resolved {conflicts}"))?;
+    }
+    print_writes(&report.writes, output)?;
+    for row in &report.dropped_rows {
+        output.print_line(format_args!("ON DUPLICATE COLLAPSE dropped a late row: {row}"))?;
+    }
+    Ok(())
+}
+
+fn print_settled_claim(claim: &SettledClaim, output: &mut Output) -> Result<()> {
+    let outcome = match &claim.result {
+        Ok(Some(id)) => format!("was acknowledged as {id:.12}"),
+        Ok(None) => "matched no row".to_owned(),
+        Err(loss) => format!("was discarded: {}", loss.reason),
+    };
+    output.print_line(format_args!("The claim {:?} {outcome} (ID {})", claim.message, claim.id))
+}
+
 fn print_settled_script(script: &SettledScript, output: &mut Output) -> Result<()> {
     let outcome = match (&script.error, script.commit) {
         (Some((code, message)), _) => format!("failed with {code}: {message}"),
         (None, Some(id)) => format!("was committed as {id:.12}"),
         (None, None) => "changed no row".to_owned(),
     };
-    output.print_line(format_args!("The script {:?} {outcome}", script.message))?;
+    output
+        .print_line(format_args!("The script {:?} {outcome} (ID {})", script.message, script.id))?;
     print_result_tables(output, &script.results)
 }

@@ -15,6 +15,7 @@ mod row;
 mod spool;
 mod table;
 
+use std::cell::Cell;
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::sync::Arc;
@@ -65,6 +66,9 @@ pub struct Output {
     color: ColorChoice,
     has_color: bool,
     stdout: Spool,
+    /// While this is set, text goes here, and then to stderr.
+    stderr_buffer: Option<Vec<u8>>,
+    has_stderr_failed: Cell<bool>,
     progress: Option<Arc<ProgressDisplay>>,
 }
 
@@ -78,6 +82,8 @@ impl Output {
             color,
             has_color: !is_json && color.is_enabled_for(&io::stdout()),
             stdout,
+            stderr_buffer: None,
+            has_stderr_failed: Cell::new(false),
             progress: shows_progress.then(Arc::default),
         }
     }
@@ -152,10 +158,28 @@ impl Output {
 
     /// Prints one line of styled texts, unless JSON was requested.
     pub fn print_spans(&mut self, spans: &[(Style, &str)]) -> Result<()> {
-        if !self.is_json {
-            write_spans(&mut self.stdout, spans, self.has_color)?;
+        match &mut self.stderr_buffer {
+            _ if self.is_json => {}
+            Some(buffer) => write_spans(buffer, spans, false)?,
+            None => write_spans(&mut self.stdout, spans, self.has_color)?,
         }
         Ok(())
+    }
+
+    /// Sends the text that `print` prints to stderr, for a format of stdout that has no room for it.
+    pub fn print_on_stderr(&mut self, print: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.flush()?;
+        self.stderr_buffer = Some(Vec::new());
+        let (result, text) = (print(self), self.stderr_buffer.take().unwrap_or_default());
+        if io::stderr().write_all(&text).is_err() {
+            self.has_stderr_failed.set(true);
+        }
+        result
+    }
+
+    /// Returns whether a result, a report or an error may not have reached its reader.
+    pub fn has_failed(&self) -> bool {
+        self.stdout.has_failed() || self.has_stderr_failed.get()
     }
 
     /// Prints a table, unless JSON was requested.
@@ -187,7 +211,9 @@ impl Output {
     /// Prints `error` and its hint on stderr.
     pub fn print_error(&self, error: &CommandError) {
         self.clear_progress();
-        print_diagnostic(self.color, RED, "error", &error.message);
+        if !print_diagnostic(self.color, RED, "error", &error.message) {
+            self.has_stderr_failed.set(true);
+        }
         if let Some(hint) = &error.hint {
             print_diagnostic(self.color, CYAN, "hint", hint);
         }
@@ -234,7 +260,8 @@ pub fn describe_lost_result(cause: &CommandError) -> CommandError {
         .with_hint("check `anabranch status` and the rows before you repeat the command")
 }
 
-fn print_diagnostic(color: ColorChoice, style: Style, label: &str, text: &str) {
+/// Returns whether it was written. There is no other stream on which to report that stderr failed.
+fn print_diagnostic(color: ColorChoice, style: Style, label: &str, text: &str) -> bool {
     let has_color = color.is_enabled_for(&io::stderr());
     let mut buffer = Vec::new();
     let mut prefix = &*format!("{label}: ");
@@ -242,8 +269,7 @@ fn print_diagnostic(color: ColorChoice, style: Style, label: &str, text: &str) {
         let spans = [(style.bold(), std::mem::take(&mut prefix)), (PLAIN, line)];
         write_spans(&mut buffer, &spans, has_color)
     });
-    // There is no other stream on which to report that stderr failed.
-    result.and_then(|()| io::stderr().write_all(&buffer)).ok();
+    result.and_then(|()| io::stderr().write_all(&buffer)).is_ok()
 }
 
 fn write_spans(

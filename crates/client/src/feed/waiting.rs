@@ -20,7 +20,7 @@ pub(crate) fn pull_after_waiting(
     let start_time = Instant::now();
     let pull = || pull_branch(storage, connections, remote, policy);
     let first_report = pull()?;
-    if first_report.pulled_commit_count > 0 || first_report.resolved_conflict_count > 0 {
+    if first_report.pulled_commit_count > 0 || !first_report.outcome_ids.is_empty() {
         return Ok(first_report);
     }
     let remaining = timeout.saturating_sub(start_time.elapsed());

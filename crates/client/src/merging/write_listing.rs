@@ -6,12 +6,13 @@ use anabranch_history::resolve::WriteReport;
 use anabranch_history::{Branch, CommitId, History, WriteId, WriteTarget};
 use anabranch_table::{RowId, SchemaVersion};
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use super::{NamedRow, name_key};
 use crate::Result;
 
 /// One commit's write to one key or cell.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedWrite {
     /// The commit that made the write.
     pub commit: CommitId,
@@ -37,7 +38,7 @@ impl fmt::Display for ListedWrite {
 }
 
 /// A row that a migration drops, rekeys or overwrites because a late write has won a conflict.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AcceptedLoss {
     /// A version before that migration.
     pub schema_version: SchemaVersion,
@@ -61,8 +62,8 @@ fn format_key(key: &NamedRow) -> String {
     key.iter().map(|(name, value)| format!("{name} = {}", value.to_sql_literal())).join(", ")
 }
 
-/// The writes that a resolution or a revert decides on.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// The writes that a resolution or a revert decides on. This type is also a part of a clone's stored state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteListing {
     /// The writes that are no longer in effect.
     pub discarded: Vec<ListedWrite>,

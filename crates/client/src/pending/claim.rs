@@ -12,6 +12,7 @@ use anabranch_tree::{Direction, LayeredTree, VisitTrees};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::outcomes::{ClaimLoss, Outcome, Ticket};
 use crate::storage::{CloneState, LocalTables, Workspace};
 use crate::{Error, Result};
 
@@ -24,6 +25,7 @@ pub(crate) struct Claim {
     pub guard: ClaimGuard,
     /// The local tables before and after the claim's statements.
     pub local_tables: [LocalTables; 2],
+    pub ticket: Ticket,
 }
 
 impl Claim {
@@ -35,16 +37,21 @@ impl Claim {
 
 impl Record for Claim {
     const NAME: &'static str = "claim";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
-    fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
-        let (commit, local_tables) = decode(Self::NAME, body)?;
-        Ok(Self {
-            guard: ClaimGuard::from_guarded_columns(&commit),
-            stashed: Vec::new(),
-            commit,
-            local_tables,
-        })
+    fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        let (stashed, commit, guard, local_tables): (_, Commit, _, _) = match version {
+            1 => {
+                let (commit, local_tables) = decode(Self::NAME, body)?;
+                let guard = ClaimGuard::from_guarded_columns(&commit);
+                (Vec::new(), commit, guard, local_tables)
+            }
+            2 => decode(Self::NAME, body)?,
+            _ => return Err(DecodeError::from_unsupported_version::<Self>(version)),
+        };
+        let seed = commit.id().0.first_chunk().copied().map_or(0, u64::from_be_bytes);
+        let ticket = Ticket::from_older_record(seed, 0);
+        Ok(Self { stashed, commit, guard, local_tables, ticket })
     }
 }
 
@@ -61,6 +68,15 @@ impl Workspace {
     pub(crate) fn read_claim(&self) -> Result<Option<Claim>> {
         let object = self.state.delivery.claim_in_doubt;
         Ok(object.map(|hash| self.stores.get_nodes().get_object(&hash)).transpose()?)
+    }
+
+    /// Replaces the record of `claim` by that of its outcome. Without a `loss`, the remote has accepted it.
+    pub(crate) fn settle_claim(&mut self, claim: &Claim, loss: Option<ClaimLoss>) -> Result<()> {
+        let commit = claim.guard.has_matched_rows.then(|| claim.commit.id());
+        let (message, result) = (claim.commit.message.clone(), loss.map_or(Ok(commit), Err));
+        self.record_outcomes([(claim.ticket.clone(), Outcome::Claim { message, result })])?;
+        self.state.delivery.claim_in_doubt = None;
+        Ok(())
     }
 
     /// Returns whether a claim is in doubt that writes to a local table.
@@ -167,7 +183,7 @@ impl Workspace {
     /// Applies the writes to local tables of `claim`, which the remote has accepted, and removes
     /// its record.
     pub(crate) fn accept_local_tables(&mut self, claim: &Claim) -> Result<()> {
-        self.state.delivery.claim_in_doubt = None;
+        self.settle_claim(claim, None)?;
         let Some(written) = self.find_applicable_tables(claim)? else {
             return Err(Error::refuse_with_hint(
                 ErrorCode::Conflict,

@@ -1,7 +1,7 @@
 //! Requests for the leader to run scripts.
 //!
 //! A clone has two slots for requests, and records each durably before it sends it. The record is
-//! removed together with the pull of its commits. One that stays is *in doubt*: `sync` sends it again,
+//! replaced by those of its outcomes together with the pull of its commits. One that stays is *in doubt*: `sync` sends it again,
 //! and the remote answers with the outcomes that it has kept. The scripts that the threads of one
 //! handle submit meanwhile share the next request.
 
@@ -15,7 +15,7 @@ use anabranch_table::{ChainHash, SchemaVersion};
 pub(crate) use self::queue::ScriptQueue;
 pub use self::record::SettledScript;
 pub(crate) use self::record::{RecordedRequest, lock_settlements, lock_slot};
-use crate::SyncReport;
+use crate::{Reservation, SyncReport};
 
 /// The schema and the branch that a script is written for.
 #[derive(Clone, PartialEq, Eq)]
@@ -33,6 +33,8 @@ pub(crate) struct ScriptBatch {
     pub target: ScriptTarget,
     /// Each with its commit message.
     pub scripts: Vec<(Script, String)>,
+    /// The outcome of each script.
+    pub reservations: Vec<Reservation>,
 }
 
 /// A script that the remote has run, and whose commit the clone has pulled.

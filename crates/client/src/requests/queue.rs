@@ -12,7 +12,7 @@ use anabranch_sql::Script;
 use parking_lot::Mutex;
 
 use super::{FinishedScript, SLOT_COUNT, ScriptBatch, ScriptTarget};
-use crate::{Error, Result};
+use crate::{Error, Reservation, Result};
 
 /// The size of the scripts at which a request is full.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
@@ -30,6 +30,7 @@ struct State {
 struct Waiter {
     target: ScriptTarget,
     script: (Script, String),
+    reservation: Reservation,
     byte_count: usize,
     signal: mpsc::Sender<Signal>,
 }
@@ -49,16 +50,19 @@ impl State {
             let total_count = self.waiters.len() + self.running_counts.iter().sum::<usize>();
             let max_count = total_count.div_ceil(SLOT_COUNT).min(MAX_SCRIPT_COUNT);
             let (mut scripts, mut signals, mut byte_count) = (Vec::new(), Vec::new(), 0);
+            let mut reservations = Vec::new();
             while scripts.len() < max_count
                 && byte_count < MAX_REQUEST_BYTES
                 && let Some(waiter) = self.waiters.pop_front_if(|waiter| waiter.target == target)
             {
                 byte_count += waiter.byte_count;
                 scripts.push(waiter.script);
+                reservations.push(waiter.reservation);
                 signals.push(waiter.signal);
             }
             self.running_counts[slot] = scripts.len();
-            let (batch, runner) = (ScriptBatch { slot, target, scripts }, signals[0].clone());
+            let (batch, runner) =
+                (ScriptBatch { slot, target, scripts, reservations }, signals[0].clone());
             runner.send(Signal::Run(batch, signals)).expect("a waiter stays until its result");
         }
     }
@@ -81,12 +85,13 @@ impl ScriptQueue {
         &self,
         target: ScriptTarget,
         script: (Script, String),
+        reservation: Reservation,
         make_request: impl Fn(ScriptBatch) -> Result<Vec<Result<FinishedScript>>>,
     ) -> Result<FinishedScript> {
         let (byte_count, (signal, inbox)) =
             (script.0.check_size()? + script.1.len(), mpsc::channel());
         let mut state = self.0.lock();
-        state.waiters.push_back(Waiter { target, script, byte_count, signal });
+        state.waiters.push_back(Waiter { target, script, reservation, byte_count, signal });
         state.start_batches();
         drop(state);
         for signal in inbox {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_base::{ErrorCode, Record};
+use anabranch_base::{DecodeError, ErrorCode, Record, decode};
 use anabranch_history::CommitId;
 use anabranch_protocol::{ScriptOutcome, ScriptRequest};
 use anabranch_sql::{ResultSet, SqlError};
@@ -10,8 +10,9 @@ use anabranch_store::Lock;
 use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
+use crate::outcomes::{Outcome, Ticket};
 use crate::storage::{CloneStorage, Update};
-use crate::{Error, Result};
+use crate::{Error, OutcomeId, Result};
 
 /// Locks of the clone's own store. The first two give the requests of a slot, and settlements, their turns.
 const REQUEST_LOCK: &str = "request";
@@ -38,12 +39,14 @@ fn wait_for_lock(storage: &CloneStorage, name: &str) -> Result<Lock> {
     })
 }
 
-/// A request whose outcome the clone has not reported.
+/// A request whose outcome the clone has not recorded.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RecordedRequest {
     pub remote_name: String,
     pub branch_name: String,
     pub request: ScriptRequest,
+    /// One for each script.
+    pub tickets: Vec<Ticket>,
 }
 
 /// The recorded requests by slot.
@@ -52,7 +55,18 @@ struct RecordedRequests(BTreeMap<usize, RecordedRequest>);
 
 impl Record for RecordedRequests {
     const NAME: &'static str = "requests for scripts";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        let requests: BTreeMap<usize, (String, String, ScriptRequest)> = decode(Self::NAME, body)?;
+        let add_tickets =
+            |(slot, (remote_name, branch_name, request)): (_, (_, _, ScriptRequest))| {
+                let create_ticket = |index| Ticket::from_older_record(request.id.nonce, index);
+                let tickets = (0..request.scripts.len()).map(create_ticket).collect();
+                (slot, RecordedRequest { remote_name, branch_name, request, tickets })
+            };
+        Ok(Self(requests.into_iter().map(add_tickets).collect()))
+    }
 }
 
 impl VisitTrees for RecordedRequests {
@@ -86,6 +100,19 @@ impl Update {
         Ok(())
     }
 
+    /// Replaces the request of `slot` by the `outcomes` of its scripts, without saving that.
+    pub(crate) fn record_script_outcomes(
+        &mut self,
+        slot: usize,
+        outcomes: Vec<ScriptOutcome>,
+    ) -> Result<()> {
+        let Some(record) = self.read_requests()?.0.remove(&slot) else { return Ok(()) };
+        let scripts = record.request.scripts.into_iter().zip(outcomes);
+        let outcomes = scripts.map(|((_, message), outcome)| Outcome::Script { message, outcome });
+        self.record_outcomes(record.tickets.into_iter().zip(outcomes))?;
+        self.set_request(slot, None)
+    }
+
     /// Returns the recorded requests that are not running, by slot.
     pub(crate) fn list_requests_in_doubt(&self) -> Result<Vec<(usize, RecordedRequest)>> {
         let mut requests = Vec::new();
@@ -108,9 +135,11 @@ impl Update {
     }
 }
 
-/// A script for the remote that was in doubt.
+/// A script for the remote whose outcome the call that ran it has not delivered.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SettledScript {
+    /// The ID that the script's error named.
+    pub id: OutcomeId,
     /// The message of its commit.
     pub message: String,
     /// The result of each statement that has one.
@@ -124,13 +153,14 @@ pub struct SettledScript {
 }
 
 impl SettledScript {
-    pub(crate) fn new(message: String, outcome: ScriptOutcome) -> Self {
+    pub(crate) fn new(id: OutcomeId, message: String, outcome: ScriptOutcome) -> Self {
         match outcome.map_err(SqlError::from) {
             Ok((output, commit)) => {
                 let (results, changed_row_count) = (output.results, output.changed_row_count);
-                Self { message, results, changed_row_count, commit, error: None }
+                Self { id, message, results, changed_row_count, commit, error: None }
             }
             Err(error) => Self {
+                id,
                 message,
                 error: Some((error.get_code(), error.to_string())),
                 ..Self::default()

@@ -202,6 +202,7 @@ impl Connection {
 /// Gives a write in doubt the code `InDoubt`, because a driver repeats a statement after `Unavailable`.
 fn forbid_retry(error: Error) -> Error {
     let Error::InDoubt(_) = error else { return error };
-    let hint = "do not repeat the transaction; run `SELECT anabranch_sync()` to learn the outcome";
+    let hint = "do not repeat the transaction; run `SELECT anabranch_sync()` on this connection to \
+                learn the outcome";
     Error::refuse_with_hint(ErrorCode::InDoubt, error.to_string(), hint)
 }

@@ -241,7 +241,10 @@ impl Connection {
         let create_error = || Error::refuse(ErrorCode::Usage, "a claim needs an open transaction");
         self.commit_settings.take_message();
         let transaction = self.transaction.take().ok_or_else(create_error)?;
-        self.storage.check_fetches(|| transaction.push_as_claim(&self.connections, message))
+        let (commit, mut report) =
+            self.storage.check_fetches(|| transaction.push_as_claim(&self.connections, message))?;
+        report.deliver_with_script(&self.storage);
+        Ok((commit, report))
     }
 
     /// Fails the open transaction, if there is one, as a failed statement does.

@@ -57,17 +57,26 @@ impl Connection {
         }
         let target = ScriptTarget { version: self.version, branch_name: self.branch_name.clone() };
         let (storage, connections) = (&self.storage, &self.connections);
-        let FinishedScript { output, commit, report } = connections.get_script_queue().run_script(
+        let reservation = storage.reserve_outcome()?;
+        let result = connections.get_script_queue().run_script(
             target,
             (script, message.to_owned()),
+            reservation.clone(),
             |batch| run_scripts(storage, connections, batch),
-        )?;
-        output.results.iter().try_for_each(|result| result.write_to(sink)).map_err(|error| {
-            match commit {
-                Some(_) => Error::from(error).into_in_doubt(),
-                None => error.into(),
+        );
+        let result = result.and_then(|finished| {
+            match finished.output.results.iter().try_for_each(|result| result.write_to(sink)) {
+                Ok(()) => Ok(finished),
+                Err(error) if finished.commit.is_some() => Err(Error::from(error).into_in_doubt()),
+                Err(error) => Err(error.into()),
             }
-        })?;
+        });
+        if !matches!(result, Err(Error::InDoubt(_))) {
+            storage.deliver_outcomes(vec![reservation.clone()], result.is_err());
+        }
+        let FinishedScript { output, commit, mut report } =
+            result.map_err(|error| reservation.add_id_to(error))?;
+        report.outcome_ids.push(reservation.get_id());
         let changed_row_count = output.changed_row_count;
         Ok(ScriptReport {
             changed_row_count,

@@ -92,7 +92,9 @@ impl Connection {
                 let message = "a script for the remote needs a commit message, and is no claim";
                 return Err(Error::refuse(ErrorCode::Usage, message));
             };
-            return self.run_on_remote(&statements, message, &options, sink);
+            let mut report = self.run_on_remote(&statements, message, &options, sink)?;
+            report.push.iter_mut().for_each(|push| push.deliver_with_script(&self.storage));
+            return Ok(report);
         }
         if options.is_claim && options.commit_message.is_none() {
             return Err(Error::refuse(ErrorCode::Usage, "a claim needs a commit message"));

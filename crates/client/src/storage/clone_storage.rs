@@ -21,6 +21,7 @@ use super::{
     BranchState, CloneLock, CloneState, Location, MissingChunkPolicy, OpenStore, StateCache,
     Stores, Workspace, register_complete_clone, try_register_clone,
 };
+use crate::outcomes::Requester;
 use crate::{Error, Options, Result};
 
 /// The subdirectory of a clone that holds all of its data.
@@ -45,9 +46,9 @@ pub(crate) trait Maintenance: Send + Sync {
     fn create_connector(&self, read_state: StateReader) -> Connector;
 }
 
-/// The open files of one clone. Copies of this handle share them.
+/// The open files of one clone. Copies of this handle share them, and the reader of their reports.
 #[derive(Clone)]
-pub(crate) struct CloneStorage(Arc<Inner>);
+pub(crate) struct CloneStorage(Arc<Inner>, Arc<Requester>);
 
 struct Inner {
     directory: PathBuf,
@@ -260,13 +261,24 @@ impl CloneStorage {
         let read_state =
             move || decode_state(&StateFile::open(file_system.clone(), &path)?.read()?);
         source.set_connector(maintenance.create_connector(Box::new(read_state)));
-        Self(Arc::new(Inner {
+        let requester = Requester::create_for_commands(options.defers_receipts);
+        let inner = Inner {
             directory: directory.to_owned(),
             cache: StateCache::new(stores, state_file, stored, source),
             scheduler: CollectionScheduler::new(options.garbage_collector.clone()),
             options,
             maintenance,
-        }))
+        };
+        Self(inner.into(), requester.into())
+    }
+
+    /// Implements [`crate::Repository::create_session`].
+    pub fn create_session(&self, name: &str) -> Result<Self> {
+        Ok(Self(Arc::clone(&self.0), Requester::create_session(name, &self.read_state()?).into()))
+    }
+
+    pub fn get_requester(&self) -> &Arc<Requester> {
+        &self.1
     }
 
     pub fn get_directory(&self) -> &Path {

@@ -43,6 +43,41 @@ pub(crate) struct DeliveryState {
     /// The remote, the branch and the last commit of each unanswered push, oldest first. The remote may have
     /// resolved its conflicts, and no command has reported that. This outlasts the doubt.
     unreported_commits: Vec<(String, String, CommitId)>,
+    /// The `Ledger` object with the outcomes that may not have reached their requesters, unless it is empty.
+    pub outcomes: Option<ChunkHash>,
+    /// The number of tickets that the clone has issued for outcomes.
+    pub ticket_count: u64,
+}
+
+/// A [`DeliveryState`] in format version 4 of the clone's state, which has no outcomes.
+#[derive(Deserialize)]
+pub(super) struct DeliveryStateVersion4 {
+    objects: [Option<ChunkHash>; 4],
+    push_count: u64,
+    may_have_uncounted_push: bool,
+    push_epochs: BTreeMap<String, u64>,
+    unsettled_branches: BTreeSet<(String, String)>,
+    mark_storage: MarkStorage,
+    unreported_commits: Vec<(String, String, CommitId)>,
+}
+
+impl From<DeliveryStateVersion4> for DeliveryState {
+    fn from(old: DeliveryStateVersion4) -> Self {
+        let [claim_in_doubt, request_in_doubt, pushed_commits, disjoint_branches] = old.objects;
+        Self {
+            claim_in_doubt,
+            request_in_doubt,
+            pushed_commits,
+            disjoint_branches,
+            push_count: old.push_count,
+            may_have_uncounted_push: old.may_have_uncounted_push,
+            push_epochs: old.push_epochs,
+            unsettled_branches: old.unsettled_branches,
+            mark_storage: old.mark_storage,
+            unreported_commits: old.unreported_commits,
+            ..Self::default()
+        }
+    }
 }
 
 /// Where the next push records that its commits are in doubt. See `journal/decisions/deferred-push-mark.md`.
@@ -71,7 +106,9 @@ impl DeliveryState {
     }
 
     pub(super) fn list_roots(&self) -> impl Iterator<Item = ChunkHash> {
-        [self.claim_in_doubt, self.request_in_doubt, self.pushed_commits].into_iter().flatten()
+        [self.claim_in_doubt, self.request_in_doubt, self.pushed_commits, self.outcomes]
+            .into_iter()
+            .flatten()
     }
 
     /// Returns whether a push of this clone may ever have reached a remote.

@@ -12,7 +12,9 @@ use anabranch_table::{ChainHash, RootHash, SchemaVersion};
 use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
-use super::version_1::{CloneStateVersion1, CloneStateVersion2, CloneStateVersion3};
+use super::version_1::{
+    CloneStateVersion1, CloneStateVersion2, CloneStateVersion3, CloneStateVersion4,
+};
 use super::{DeliveryState, Location, PushProgress, Upstream};
 use crate::remote::DEFAULT_REMOTE;
 
@@ -99,13 +101,14 @@ impl CloneState {
 
 impl Record for CloneState {
     const NAME: &'static str = "clone state";
-    const FORMAT_VERSION: u8 = 4;
+    const FORMAT_VERSION: u8 = 5;
 
     fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
         match version {
             1 => Ok(decode::<CloneStateVersion1>(Self::NAME, body)?.into()),
             2 => Ok(decode::<CloneStateVersion2>(Self::NAME, body)?.into()),
             3 => Ok(decode::<CloneStateVersion3>(Self::NAME, body)?.into()),
+            4 => Ok(decode::<CloneStateVersion4>(Self::NAME, body)?.into()),
             _ => Err(DecodeError::from_unsupported_version::<Self>(version)),
         }
     }

@@ -174,9 +174,13 @@ impl Update {
             let saved = self.storage.get_cache().load_workspace(lock.get_stored_state()).ok();
             self.workspace.retain_delivery_inputs(saved.as_deref())?;
         }
-        let Workspace { stores, state, .. } = &mut self.workspace;
         // The workspace may have been replaced by a copy from before the last save.
-        state.ancestry.generation = self.saved_state.ancestry.generation;
+        self.workspace.state.ancestry.generation = self.saved_state.ancestry.generation;
+        if self.workspace.state != self.saved_state {
+            // This never causes a write of its own, and a record that stays is skipped by its receipt.
+            self.workspace.remove_delivered_outcomes(&self.storage).ok();
+        }
+        let Workspace { stores, state, .. } = &mut self.workspace;
         if *state != self.saved_state {
             let get_mount_id = || self.storage.get_state_file().get_mount_id();
             let mount_id =

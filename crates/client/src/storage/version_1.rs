@@ -1,4 +1,4 @@
-//! The clone state in format version 1, which release 0.1.0 wrote, and in versions 2 and 3.
+//! The clone state in format version 1, which release 0.1.0 wrote, and in versions 2 to 4.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -8,6 +8,8 @@ use anabranch_sql::RecentDeletes;
 use anabranch_store::ChunkHash;
 use serde::Deserialize;
 
+use super::delivery::DeliveryStateVersion4;
+use super::state::CloneMode;
 use super::{BranchState, CloneState, DeliveryState, Location, MigrationMarker, RemoteConfig};
 
 pub(super) type CloneStateVersion1 = OldCloneState<u64, RemoteConfigVersion1, ()>;
@@ -95,6 +97,47 @@ impl<P, R, T> OldCloneState<P, R, T> {
 
 fn add_flags(old: RemoteConfigVersion1, is_first: bool) -> (RemoteConfigVersion1, RemoteFlags) {
     (old, (is_first, BTreeSet::new()))
+}
+
+#[derive(Deserialize)]
+pub(super) struct CloneStateVersion4 {
+    id: CloneId,
+    name: String,
+    placement: Placement,
+    store_directory: Option<PathBuf>,
+    remotes: BTreeMap<String, RemoteConfig>,
+    branch_name: String,
+    branch: BranchState,
+    saved_branches: Option<(ChunkHash, ChunkHash)>,
+    working_set: Option<ChunkHash>,
+    stopped_merge: Option<(ChunkHash, Vec<ChunkHash>)>,
+    migration: Option<MigrationMarker>,
+    delivery: DeliveryStateVersion4,
+    deleted_parents: RecentDeletes,
+    mode: CloneMode,
+}
+
+impl From<CloneStateVersion4> for CloneState {
+    fn from(old: CloneStateVersion4) -> Self {
+        let (ancestry, location) = old.placement;
+        Self {
+            id: old.id,
+            name: old.name,
+            ancestry,
+            location,
+            store_directory: old.store_directory,
+            remotes: old.remotes,
+            branch_name: old.branch_name,
+            branch: old.branch,
+            saved_branches: old.saved_branches,
+            working_set: old.working_set,
+            stopped_merge: old.stopped_merge,
+            migration: old.migration,
+            delivery: old.delivery.into(),
+            deleted_parents: old.deleted_parents,
+            mode: old.mode,
+        }
+    }
 }
 
 impl From<CloneStateVersion3> for CloneState {

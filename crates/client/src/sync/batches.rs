@@ -128,7 +128,7 @@ fn push_batch(
         }
         result => result?,
     };
-    exchange.report.dropped_rows.extend_from_slice(&received.reply.dropped_rows);
+    exchange.report.record_dropped_rows(exchange.update, &received.reply.dropped_rows)?;
     record_push_outcome(exchange, batch, &received.reply)?;
     if must_restart { Err(Interruption::Restart) } else { Ok(received) }
 }

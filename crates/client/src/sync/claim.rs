@@ -19,6 +19,7 @@ use super::upstream::Attachment;
 use crate::commit::check_message_length;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
+use crate::outcomes::{ClaimLoss, Receipt};
 use crate::pending::{Claim, PendingCommit};
 use crate::remote::create_version_error;
 use crate::storage::{CloneLock, Update, Workspace};
@@ -57,7 +58,9 @@ impl Update {
         }
         let guard =
             ClaimGuard::new(self.get_history(), self.get_head(), &commits, matches, read_set)?;
+        let (storage, reservation) = (self.storage.clone(), self.storage.reserve_outcome()?);
         let claim = Claim {
+            ticket: reservation.issue_ticket(&mut self.state),
             stashed,
             commit,
             guard,
@@ -68,7 +71,7 @@ impl Update {
         let _guards = self.stores.begin_write()?;
         let claim_lock = CloneLock::lock_claims(&self.stores, CLAIM_LOCK_TIMEOUT)?;
         self.is_claiming = true;
-        let report =
+        let result =
             Exchange::run_operation(self, connections, None, LockPolicy::Keep, |exchange| {
                 exchange.update.state.delivery.claim_in_doubt =
                     Some(exchange.update.stores.get_nodes().put_object(&claim, &[])?);
@@ -98,14 +101,34 @@ impl Update {
                     }
                     _ => true,
                 };
-                if result.as_ref().is_err_and(|error| !is_open(error)) {
-                    exchange.update.state.delivery.claim_in_doubt = None;
+                let has_won =
+                    id.is_some_and(|it| exchange.report.acknowledged_commits.contains(&it));
+                if let Err(error) = &result
+                    && !is_open(error)
+                    && !has_won
+                    && exchange.update.state.delivery.claim_in_doubt.is_some()
+                {
+                    let loss = Some(ClaimLoss::from_error(error));
+                    exchange.update.settle_claim(&claim, loss).map_err(Error::into_in_doubt)?;
                 }
-                let may_have_won = exchange.update.state.delivery.claim_in_doubt.is_some()
-                    || id.is_some_and(|id| exchange.report.acknowledged_commits.contains(&id));
+                let may_have_won =
+                    exchange.update.state.delivery.claim_in_doubt.is_some() || has_won;
                 result.map_err(|error| if may_have_won { error.into_in_doubt() } else { error })
-            })?;
-        Ok((id, report))
+            });
+        match result {
+            Ok(mut report) => {
+                report.outcome_ids.push(reservation.get_id());
+                storage.deliver_outcomes(vec![reservation], false);
+                Ok((id, report))
+            }
+            Err(error @ Error::InDoubt(_)) => Err(reservation.add_id_to(error)),
+            // The caller may run a stale claim again, so this loss must not wait for its output. A claim
+            // without a record has had no effect either.
+            Err(error) => {
+                Receipt::new(&storage, vec![reservation]).confirm();
+                Err(error)
+            }
+        }
     }
 
     /// Learns from the remote which commits in doubt it has, and makes sure that it never accepts
@@ -190,7 +213,8 @@ fn pull_claim(exchange: &mut Exchange) -> Result<()> {
 }
 
 /// Pushes `pending` and `claim` together. `edited` has the claim as its working set, if this
-/// is the claim's first push.
+/// is the claim's first push. Otherwise a refusal is only recorded, because the claim can be another
+/// requester's.
 pub(super) fn push_claim(
     exchange: &mut Exchange,
     pending: &[PendingCommit],
@@ -225,8 +249,8 @@ pub(super) fn push_claim(
     if let Some(refusal) = refusal
         && (!has_earlier_attempt || !settle_pushes(exchange)?.contains(&claim.commit.id()))
     {
-        exchange.update.state.delivery.claim_in_doubt = None;
-        return Err(refusal.into());
+        exchange.update.settle_claim(claim, Some(ClaimLoss::from_error(&refusal)))?;
+        return if edited.is_some() { Err(refusal.into()) } else { Ok(()) };
     }
     let is_logged = claim.guard.has_matched_rows;
     exchange.report.acknowledged_commits.retain(|id| is_logged || *id != claim.commit.id());
@@ -234,7 +258,7 @@ pub(super) fn push_claim(
         // The next pull brings the claim's rows, if it has any.
         return Ok(exchange.update.record_claim_acceptance()?);
     };
-    exchange.update.state.delivery.claim_in_doubt = None;
+    exchange.update.settle_claim(claim, None)?;
     *exchange.update.edit_working_set() = edited.get_working_set().clone();
     exchange.update.append_commit(claim.commit.clone())?;
     let end_position = exchange.update.get_head().get_end_position();
@@ -252,7 +276,8 @@ pub(super) fn settle_outdated_claim(exchange: &mut Exchange) -> StepResult<()> {
     if settle_pushes(exchange)?.contains(&claim.commit.id()) {
         return Ok(());
     }
-    Err(Error::ClaimLost("the clone migrated before the remote received it".into()).into())
+    let loss = ClaimLoss::new("the clone migrated before the remote received it");
+    Ok(exchange.update.settle_claim(&claim, Some(loss))?)
 }
 
 /// Returns the unacknowledged commits that the remote has, and the claim if it has that.
@@ -306,12 +331,16 @@ fn record_settlement(
     let visible = delivered.iter().filter(|pending| pending.commit.is_visible());
     exchange.report.acknowledged_commits.extend(visible.map(|pending| pending.commit.id()));
     exchange.update.state.branch.progress.mark_settled();
-    if let Some(claim) = claim.filter(|claim| accepted.contains(&claim.commit.id())) {
-        exchange.report.acknowledged_commits.push(claim.commit.id());
-        exchange.update.record_claim_acceptance()?;
-    } else {
-        exchange.has_discarded_claim |=
-            exchange.update.state.delivery.claim_in_doubt.take().is_some();
+    match claim {
+        Some(claim) if accepted.contains(&claim.commit.id()) => {
+            exchange.report.acknowledged_commits.push(claim.commit.id());
+            exchange.update.record_claim_acceptance()?;
+        }
+        Some(claim) => {
+            let loss = ClaimLoss::new("the remote had not accepted it when the clone settled it");
+            exchange.update.settle_claim(&claim, Some(loss))?;
+        }
+        None => {}
     }
     Ok(accepted)
 }

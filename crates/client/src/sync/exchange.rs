@@ -63,8 +63,6 @@ pub(super) struct Exchange<'a> {
     sent_work_versions: BTreeSet<SchemaVersion>,
     /// Whether another process has changed the clone during the operation.
     pub has_seen_change: bool,
-    /// Whether the operation has learned that the remote will never accept the clone's claim.
-    pub has_discarded_claim: bool,
     /// The commits that the remote has made for the clone's policy, and that no pull has brought yet.
     pub unpulled_resolution_count: u64,
     /// The commits of the remote's resolutions that `report` has.
@@ -92,7 +90,6 @@ impl<'a> Exchange<'a> {
             lock_policy,
             restart_count: 0,
             has_seen_change: false,
-            has_discarded_claim: false,
             unpulled_resolution_count: 0,
             reported_resolutions: BTreeSet::new(),
             is_reported: false,

@@ -7,8 +7,9 @@ use itertools::Itertools;
 use super::exchange::Exchange;
 use super::pull::pull_entries;
 use super::scripts::settle_request;
-use super::{SyncReport, push_and_pull, run_command};
+use super::{SyncReport, push_and_pull, run_steps};
 use crate::connections::ConnectionCache;
+use crate::outcomes::{ReportScope, deliver_report};
 use crate::storage::{CloneStorage, Update};
 use crate::upgrade::apply_migrations;
 use crate::{
@@ -32,16 +33,14 @@ pub(crate) fn migrate_and_sync(
             Err(Error::AfterResolution { cause, .. }) => *cause,
             Err(error) => error,
         };
-        total = progress.report.prepend_report(total);
+        total = progress.prepend_report(total);
         let Error::SchemaVersion(VersionError::Older { local, .. }) = error else {
             break Err(error);
         };
         let mut report = MigrateReport::default();
-        let result = migrate_from_remote(storage, connections, remote, &mut report);
-        // The version error would have told the caller, and no later command does.
-        if progress.has_discarded_claim {
-            break Err(Error::ClaimLost("the remote was upgraded before it received it".into()));
-        }
+        let result = count_pulled_commits(storage, &mut total.pulled_commit_count, || {
+            migrate_from_remote(storage, connections, remote, &mut report)
+        });
         let has_pulled = std::mem::take(&mut pulls_first) && report.applied.is_empty();
         match result {
             // A lazy clone that is far behind has to resolve its conflicts before each migration.
@@ -52,34 +51,47 @@ pub(crate) fn migrate_and_sync(
         }
         migration.append_report(report);
     };
-    let report = result.map_err(|error| total.add_resolution_to(error))?.prepend_report(total);
-    migration.schema_version = storage.load_workspace()?.get_version();
-    Ok((migration, report))
+    let result = match result {
+        Ok(report) => {
+            migration.schema_version = storage.load_workspace()?.get_version();
+            Ok(report.prepend_report(total))
+        }
+        Err(error) => Err(total.add_resolution_to(error)),
+    };
+    Ok((migration, deliver_report(storage, result)?))
 }
 
-/// What a sync has done before it failed.
-#[derive(Default)]
-struct SyncProgress {
-    report: SyncReport,
-    has_discarded_claim: bool,
+/// Runs `migrate`, which pulls up to each upgrade, and adds the commits that arrived to `count`.
+fn count_pulled_commits(
+    storage: &CloneStorage,
+    count: &mut u64,
+    migrate: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let read_counts = || {
+        let workspace = storage.load_workspace()?;
+        let remote_count = workspace.state.branch.progress.pushed_commit_count;
+        Ok::<_, Error>((workspace.get_head().get_commit_count(), remote_count))
+    };
+    let (before, result, after) = (read_counts()?, migrate(), read_counts()?);
+    // A concurrent commit raises only the first count, and an acknowledgement only the second.
+    *count += after.0.saturating_sub(before.0).min(after.1.saturating_sub(before.1));
+    result
 }
 
+/// Also returns what the sync has done before it failed.
 fn attempt_sync(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     remote: Option<&str>,
     (policy, pulls_first): (ConflictPolicy, bool),
-) -> (Result<SyncReport>, SyncProgress) {
+) -> (Result<SyncReport>, SyncReport) {
     let progress = Cell::default();
     let steps = |exchange: &mut Exchange| {
         let pulled = if pulls_first { pull_entries(exchange, None, policy, None) } else { Ok(()) };
-        pulled.and_then(|()| push_and_pull(exchange, policy)).inspect_err(|_| {
-            let (report, has_discarded_claim) =
-                (exchange.report.clone(), exchange.has_discarded_claim);
-            progress.set(SyncProgress { report, has_discarded_claim });
-        })
+        let result = pulled.and_then(|()| push_and_pull(exchange, policy));
+        result.inspect_err(|_| progress.set(exchange.report.clone()))
     };
-    let sync = |update| run_command(update, connections, remote, steps);
+    let sync = |update| run_steps(update, connections, remote, ReportScope::Sync, steps);
     let result = Update::begin(storage).and_then(|it| settle_request(it, connections, sync));
     (result, progress.into_inner())
 }
@@ -117,18 +129,22 @@ impl SyncReport {
         self.pulled_commit_count += earlier.pulled_commit_count;
         self.resolved_conflict_count += earlier.resolved_conflict_count;
         self.dropped_rows.splice(..0, earlier.dropped_rows);
+        self.resolution_reservations.splice(..0, earlier.resolution_reservations);
+        self.other_reservations.splice(..0, earlier.other_reservations);
         earlier.writes.append_listing(self.writes);
         Self { writes: earlier.writes, ..self }
     }
 
     /// Returns `cause` together with what the policy has resolved before it.
-    pub(super) fn add_resolution_to(&mut self, cause: Error) -> Error {
+    pub(crate) fn add_resolution_to(&mut self, cause: Error) -> Error {
         match self.resolved_conflict_count {
             0 => cause,
             count => Error::AfterResolution {
                 resolved_conflict_count: count,
                 discarded_writes: std::mem::take(&mut self.writes.discarded),
                 accepted_losses: std::mem::take(&mut self.writes.accepted_losses),
+                outcome_ids: Vec::new(),
+                reservations: std::mem::take(&mut self.resolution_reservations),
                 cause: cause.into(),
             },
         }

@@ -54,6 +54,7 @@ use self::scripts::settle_request;
 use self::upstream::{Attachment, attach_upstream};
 use crate::connections::ConnectionCache;
 use crate::merging::{MergeSource, Merging, keep_repeated_commits};
+use crate::outcomes::{ReportScope, deliver_report};
 use crate::storage::{CloneStorage, Update};
 use crate::{ConflictPolicy, Error, Result, VersionError};
 
@@ -67,9 +68,10 @@ pub(crate) fn sync_branch(
     remote: Option<&str>,
     policy: ConflictPolicy,
 ) -> Result<SyncReport> {
-    settle_request(Update::begin(storage)?, connections, |update| {
-        run_command(update, connections, remote, |exchange| push_and_pull(exchange, policy))
-    })
+    let result = settle_request(Update::begin(storage)?, connections, |update| {
+        run_steps(update, connections, remote, ReportScope::Sync, |it| push_and_pull(it, policy))
+    });
+    deliver_report(storage, result)
 }
 
 /// Implements [`crate::Repository::sync_script`].
@@ -79,9 +81,10 @@ pub(crate) fn sync_script(
     branch_name: Option<&str>,
     policy: ConflictPolicy,
 ) -> Result<SyncReport> {
-    settle_request(Update::begin(storage)?, connections, |update| {
-        sync_named_branch(update, connections, branch_name, policy, true)
-    })
+    let result = settle_request(Update::begin(storage)?, connections, |update| {
+        sync_named_branch(update, connections, branch_name, policy, ReportScope::Sync)
+    });
+    deliver_report(storage, result)
 }
 
 /// Syncs, unless the current branch is not `branch_name`.
@@ -90,7 +93,7 @@ fn sync_named_branch(
     connections: &ConnectionCache,
     branch_name: Option<&str>,
     policy: ConflictPolicy,
-    is_reported: bool,
+    scope: ReportScope,
 ) -> Result<SyncReport> {
     let current_name = &update.state.branch_name;
     if let Some(name) = branch_name.filter(|name| name != current_name) {
@@ -100,11 +103,11 @@ fn sync_named_branch(
             format!("run `anabranch switch {name}`, then repeat the command"),
         ));
     }
-    run_steps(update, connections, None, is_reported, |exchange| push_and_pull(exchange, policy))
+    run_steps(update, connections, None, scope, |exchange| push_and_pull(exchange, policy))
 }
 
 /// Syncs after a transaction on `branch_name` that [`crate::CommitMode::Sync`] has committed. Nobody reads
-/// the report, so it leaves a request in doubt.
+/// the report, so it leaves a request in doubt, and all outcomes recorded.
 pub(crate) fn sync_transaction(
     storage: &CloneStorage,
     connections: &ConnectionCache,
@@ -115,7 +118,7 @@ pub(crate) fn sync_transaction(
         connections,
         Some(branch_name),
         ConflictPolicy::Stop,
-        false,
+        ReportScope::Nothing,
     )
 }
 
@@ -129,14 +132,15 @@ pub(crate) fn push_branch(
     if options.recovers_lost_commits {
         update.require_full_clone("recover the commits that a remote has lost")?;
     }
-    run_command(update, connections, options.remote, |exchange| {
+    let result = run_steps(update, connections, options.remote, ReportScope::Push, |exchange| {
         push_or_stop(exchange, options)?;
         // Only a pull settles an accepted claim that has local writes.
         match exchange.update.has_claim_with_local_writes()? {
             true => pull_entries(exchange, None, ConflictPolicy::Stop, None),
             false => Ok(()),
         }
-    })
+    });
+    deliver_report(storage, result)
 }
 
 /// Implements [`crate::Repository::pull`].
@@ -146,7 +150,9 @@ pub(crate) fn pull_branch(
     remote: Option<&str>,
     policy: ConflictPolicy,
 ) -> Result<SyncReport> {
-    run_command(Update::begin(storage)?, connections, remote, |it| attach_and_pull(it, policy))
+    let steps = |exchange: &mut Exchange| attach_and_pull(exchange, policy);
+    let result = run_steps(Update::begin(storage)?, connections, remote, ReportScope::Pull, steps);
+    deliver_report(storage, result)
 }
 
 /// Pulls without a policy, for a caller that shows no report.
@@ -156,7 +162,7 @@ pub(crate) fn pull_without_report(
     remote: Option<&str>,
 ) -> Result<SyncReport> {
     let steps = |exchange: &mut Exchange| attach_and_pull(exchange, ConflictPolicy::Stop);
-    run_steps(Update::begin(storage)?, connections, remote, false, steps)
+    run_steps(Update::begin(storage)?, connections, remote, ReportScope::Nothing, steps)
 }
 
 fn attach_and_pull(exchange: &mut Exchange, policy: ConflictPolicy) -> StepResult<()> {
@@ -206,25 +212,16 @@ impl Update {
 
 /// Runs `steps`. If they have moved commits to a branch, they run again for the other commits. The
 /// first error is still the result, because no later command repeats it.
-fn run_command(
-    update: Update,
-    connections: &ConnectionCache,
-    remote: Option<&str>,
-    steps: impl Fn(&mut Exchange) -> StepResult<()>,
-) -> Result<SyncReport> {
-    run_steps(update, connections, remote, true, steps)
-}
-
-/// Like [`run_command`]. Unless `is_reported`, nobody reads the report.
+/// The report also has the recorded outcomes of `scope`, and needs [`deliver_report`].
 fn run_steps(
     update: Update,
     connections: &ConnectionCache,
     remote: Option<&str>,
-    is_reported: bool,
+    scope: ReportScope,
     steps: impl Fn(&mut Exchange) -> StepResult<()>,
 ) -> Result<SyncReport> {
     Exchange::run_operation(update, connections, remote, LockPolicy::Release, |exchange| {
-        exchange.is_reported = is_reported;
+        exchange.is_reported = scope != ReportScope::Nothing;
         let result = exchange.run_with_restarts(&steps).inspect_err(|error| {
             if let Error::SchemaVersion(VersionError::Undeliverable { .. }) = error {
                 exchange.run_with_restarts(&steps).ok();
@@ -235,6 +232,7 @@ fn run_steps(
             keep_repeated_commits(exchange.update, &branch, error)
         });
         let result = result.and_then(|()| report_missed_resolutions(exchange));
+        let result = result.and_then(|()| exchange.report.add_records(exchange.update, scope));
         result.map_err(|cause| exchange.report.add_resolution_to(cause))
     })
 }

@@ -174,7 +174,7 @@ fn merge_mirror(
         let source = MergeSource::Remote { mirror, refusals, checks_late_commits: true };
         let merging = Merging::new(update, connections, source).without_fetching();
         let merged = merging.with_accepted_consequences(is_only_author).run(policy)?;
-        report.add_resolution(merged.resolved_conflict_count, merged.writes);
+        report.record_resolution(update, merged.resolved_conflict_count, merged.writes)?;
         // The commits that the merge found in the mirror were delivered by an unanswered push.
         let unpushed_count = pending.iter().filter(|commit| commit.is_visible()).count() as u64;
         known_count += unpushed_count.saturating_sub(merged.merged_commit_count);

@@ -1,6 +1,6 @@
 //! Lets the remote resolve the plain conflicts of a sync, and reports that as the clone's own resolution.
 //!
-//! An answered push stores nothing for it. The last commit of an unanswered one stays in the clone's state,
+//! An answered push records it as an outcome. The last commit of an unanswered one stays in the clone's state,
 //! even after its doubt has ended, until a sync, a push or a pull has asked the remote for its resolution.
 
 use anabranch_history::resolve::WriteReport;
@@ -85,7 +85,7 @@ fn report_resolutions(exchange: &mut Exchange, resolutions: &[Commit]) -> Result
         let writes = WriteReport::from_plain_resolution(commit);
         let listing = WriteListing::from_report(update.get_history(), update.get_head(), &writes)?;
         report.acknowledged_commits.push(commit.id());
-        report.add_resolution(writes.count_discarded_rows(), listing);
+        report.record_resolution(update, writes.count_discarded_rows(), listing)?;
         added_count += 1;
     }
     Ok(added_count)

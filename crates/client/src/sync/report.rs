@@ -7,8 +7,10 @@ use anabranch_history::CommitId;
 use anabranch_protocol::RemoteClient;
 use anabranch_table::SchemaVersion;
 
+use crate::outcomes::Outcome;
 use crate::remote::RemoteBranch;
-use crate::{SettledScript, WriteListing};
+use crate::storage::Update;
+use crate::{OutcomeId, Reservation, Result, SettledClaim, SettledScript, WriteListing};
 
 /// What a push, a pull, a sync or a fetch did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,19 +33,54 @@ pub struct SyncReport {
     /// Set if a recovery found that the clone's log does not reach back to the remote's. The commits in
     /// between need another clone, and this new branch keeps the rows that the clone had.
     pub recovery_branch: Option<String>,
-    /// The scripts for the remote that were in doubt before this sync.
+    /// The scripts for the remote whose own calls have not delivered their outcomes.
     pub settled_scripts: Vec<SettledScript>,
+    /// The claims whose own calls have not delivered their outcomes. If the newest one was discarded, the
+    /// call fails instead.
+    pub settled_claims: Vec<SettledClaim>,
+    /// The ID of each claim, script, resolution and list of dropped rows that this call reports.
+    pub outcome_ids: Vec<OutcomeId>,
     /// Whether the clone has uncommitted changes, which are never pushed.
     pub has_uncommitted_changes: bool,
     /// The total length of the requests.
     pub bytes_sent: u64,
     /// The total length of the responses.
     pub bytes_received: u64,
+    /// The records of `writes`, until they are delivered.
+    pub(crate) resolution_reservations: Vec<Reservation>,
+    /// The records of the other outcomes, which no error lists.
+    pub(crate) other_reservations: Vec<Reservation>,
 }
 
 impl SyncReport {
+    /// Adds a new resolution, and its record to the unsaved state of `update`.
+    pub(super) fn record_resolution(
+        &mut self,
+        update: &mut Update,
+        conflict_count: usize,
+        writes: WriteListing,
+    ) -> Result<()> {
+        self.add_resolution(conflict_count, writes.clone());
+        self.resolution_reservations.extend(update.record_resolution(conflict_count, writes)?);
+        Ok(())
+    }
+
+    /// Adds the `rows` that a push has dropped, and their record to the unsaved state of `update`.
+    pub(super) fn record_dropped_rows(
+        &mut self,
+        update: &mut Update,
+        rows: &[String],
+    ) -> Result<()> {
+        if !rows.is_empty() {
+            self.dropped_rows.extend_from_slice(rows);
+            let reservation = update.record_own_outcome(Outcome::DroppedRows(rows.to_vec()))?;
+            self.other_reservations.push(reservation);
+        }
+        Ok(())
+    }
+
     /// Adds a resolution. It can discard a write again that an earlier one has discarded.
-    pub(super) fn add_resolution(&mut self, conflict_count: usize, mut writes: WriteListing) {
+    pub(crate) fn add_resolution(&mut self, conflict_count: usize, mut writes: WriteListing) {
         let listed: HashSet<_> = self.writes.discarded.iter().map(ToString::to_string).collect();
         writes.discarded.retain(|it| listed.is_empty() || !listed.contains(&it.to_string()));
         self.resolved_conflict_count += conflict_count;

@@ -13,10 +13,9 @@ use super::round_trip::{FetchedMirror, PullTarget, ReceivedReply, make_round_tri
 use super::upstream::Attachment;
 use super::{PushOptions, push_or_stop};
 use crate::connections::ConnectionCache;
+use crate::outcomes::ReportScope;
 use crate::remote::{create_identity, require_same_version};
-use crate::requests::{
-    FinishedScript, RecordedRequest, ScriptBatch, SettledScript, lock_settlements, lock_slot,
-};
+use crate::requests::{FinishedScript, RecordedRequest, ScriptBatch, lock_settlements, lock_slot};
 use crate::sql::require_branch;
 use crate::storage::{CloneStorage, Update, Upstream, Workspace};
 use crate::{ConflictPolicy, Error, Result, SyncReport, VersionError};
@@ -136,7 +135,7 @@ impl RequestRun {
         let pull = |exchange: &mut Exchange, reply: &SyncReply| {
             pull_reply(exchange, reply, fetched.transpose()?, must_restart)
         };
-        let next_sequence = match take_status(&mut reply, self.batch.scripts.len())? {
+        match take_status(&mut reply, self.batch.scripts.len())? {
             ScriptStatus::Finished(outcomes) => {
                 let count =
                     outcomes.iter().flatten().filter(|(_, commit)| commit.is_some()).count();
@@ -151,19 +150,19 @@ impl RequestRun {
                 {
                     self.version_error = Some(error);
                 }
+                exchange.update.record_script_outcomes(self.batch.slot, outcomes.clone())?;
                 self.result = Ok(outcomes);
-                None
+                Ok(None)
             }
             ScriptStatus::Forgotten { .. } if is_unanswered => {
-                return Err(SqlError::from(create_forgotten_failure()).into());
+                Err(SqlError::from(create_forgotten_failure()).into())
             }
             ScriptStatus::Forgotten { next_sequence } => {
                 pull(exchange, &reply)?;
-                Some(next_sequence)
+                exchange.update.set_request(self.batch.slot, None)?;
+                Ok(Some(next_sequence))
             }
-        };
-        exchange.update.set_request(self.batch.slot, None)?;
-        Ok(next_sequence)
+        }
     }
 
     fn record_request(
@@ -193,7 +192,10 @@ impl RequestRun {
         };
         let Upstream { remote: remote_name, branch: branch_name, .. } =
             exchange.remote.upstream.clone();
-        let record = RecordedRequest { remote_name, branch_name, request: request.clone() };
+        let reservations = self.batch.reservations.iter();
+        let tickets = reservations.map(|it| it.issue_ticket(&mut update.state)).collect();
+        let record =
+            RecordedRequest { remote_name, branch_name, request: request.clone(), tickets };
         let previous = update.state.delivery.request_in_doubt;
         update.set_request(self.batch.slot, Some(record))?;
         // The operation saves the state again when it ends, so that must not have an unsent request.
@@ -245,8 +247,8 @@ fn create_forgotten_failure() -> ScriptFailure {
     ScriptFailure::new(ErrorCode::InDoubt, message)
 }
 
-/// Runs `sync` on `update`, and adds the outcomes of the requests in doubt to its report. They
-/// stay recorded if the sync fails, so that the next one reports them.
+/// Runs `sync` on `update`, records the outcomes of the requests in doubt, and adds those of its own
+/// requester to the report. The requests stay in doubt if the sync fails.
 pub(super) fn settle_request(
     update: Update,
     connections: &ConnectionCache,
@@ -266,35 +268,34 @@ pub(super) fn settle_request(
     }
     let workspace = Workspace::clone(&update);
     drop(update);
-    let (mut slots, mut settled_scripts) = (Vec::new(), Vec::new());
+    let mut settled = Vec::new();
     for (slot, record) in records {
-        settled_scripts.extend(repeat_request(&workspace, connections, record)?);
-        slots.push(slot);
+        settled.push((slot, repeat_request(&workspace, connections, record)?));
     }
-    let mut report = SyncReport { settled_scripts, ..sync(Update::begin(&storage)?)? };
+    let mut report = sync(Update::begin(&storage)?)?;
     let mut update = Update::begin(&storage)?;
-    slots.into_iter().try_for_each(|slot| update.set_request(slot, None))?;
-    update.finish()?;
-    let commits = Vec::from_iter(report.settled_scripts.iter().filter_map(|it| it.commit));
-    report.pulled_commit_count = report.pulled_commit_count.saturating_sub(commits.len() as u64);
-    report.acknowledged_commits.extend(commits);
-    Ok(report)
+    for (slot, outcomes) in settled {
+        let count = outcomes.iter().flatten().filter(|(_, commit)| commit.is_some()).count();
+        report.pulled_commit_count = report.pulled_commit_count.saturating_sub(count as u64);
+        update.record_script_outcomes(slot, outcomes)?;
+    }
+    report.add_records(&mut update, ReportScope::Sync)?;
+    update.finish().map(|()| report)
 }
 
 fn repeat_request(
     workspace: &Workspace,
     connections: &ConnectionCache,
     record: RecordedRequest,
-) -> Result<Vec<SettledScript>> {
+) -> Result<Vec<ScriptOutcome>> {
     let (Workspace { stores, state, .. }, upstream) =
         (workspace, Upstream::new(&record.remote_name, &record.branch_name));
     let mut remote = connections.get_anonymous_branch(stores, state, upstream)?;
     remote.identity = Some(create_identity(workspace, &record.remote_name)?);
-    let messages =
-        Vec::from_iter(record.request.scripts.iter().map(|(_, message)| message.clone()));
+    let script_count = record.request.scripts.len();
     let scripts = Some(ScriptRequest { is_repeated: true, ..record.request }.into());
     let status = match remote.send_request(stores, SyncRequest { scripts, ..Default::default() }) {
-        Ok(mut response) => take_status(&mut response.reply, messages.len())?,
+        Ok(mut response) => take_status(&mut response.reply, script_count)?,
         // The branch or the database is deleted, or the token may not write to it. With a token that
         // may not read either, the sync fails too, and the request stays recorded.
         Err(error)
@@ -307,13 +308,8 @@ fn repeat_request(
         }
         Err(error) => return Err(error.into()),
     };
-    let outcomes = match status {
+    Ok(match status {
         ScriptStatus::Finished(outcomes) => outcomes,
-        ScriptStatus::Forgotten { .. } => vec![Err(create_forgotten_failure()); messages.len()],
-    };
-    Ok(messages
-        .into_iter()
-        .zip(outcomes)
-        .map(|(it, outcome)| SettledScript::new(it, outcome))
-        .collect())
+        ScriptStatus::Forgotten { .. } => vec![Err(create_forgotten_failure()); script_count],
+    })
 }

@@ -35,6 +35,7 @@ mod migration_shapes;
 mod migrations;
 mod model;
 mod opposite_resolutions;
+mod outcomes;
 mod parameters;
 mod permanent_moves;
 mod recovered_rows;

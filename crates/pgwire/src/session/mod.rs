@@ -15,7 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_client::{
-    CommitMode, Connection, Repository, TransactionStatus, has_side_effects, is_connection_setting,
+    CommitMode, Connection, Receipt, Repository, TransactionStatus, has_side_effects,
+    is_connection_setting,
 };
 use anabranch_sql::{ResultSet, RowSink, Statement, StatementKind};
 use anabranch_table::{SchemaVersion, Value};
@@ -48,6 +49,10 @@ pub(crate) struct Session<'a> {
     registration: &'a Registration<'a>,
     identity: Identity,
     executor: Executor,
+    /// The handle that keeps this client's outcomes apart from those of others.
+    repository: Repository,
+    /// The outcomes in the responses that the client has not been sent yet.
+    receipts: Vec<Receipt>,
     portals: HashMap<String, Portal>,
     cursors: HashMap<String, Cursor>,
     /// The schema version of the connection when it was last told that the clone has another.
@@ -82,6 +87,7 @@ impl<'a> Session<'a> {
         let peer = &registration.peer;
         let user = parameters.get("user").cloned().unwrap_or_default();
         let database = parameters.get("database").unwrap_or(&user).clone();
+        let repository = repository.create_session(&user)?;
         let identity = Identity { user, database, process_id: peer.process_id };
         let (mut connection, mut settings) = (repository.connect_sql()?, Settings::default());
         register_catalog(&mut connection, &identity);
@@ -109,6 +115,8 @@ impl<'a> Session<'a> {
                 startup_settings,
                 statements: HashMap::new(),
             },
+            repository,
+            receipts: Vec::new(),
             portals: HashMap::new(),
             cursors: HashMap::new(),
             outdated_version: None,
@@ -142,7 +150,7 @@ impl<'a> Session<'a> {
                 Request::Describe(describe) => self.describe_target(describe),
                 Request::Execute(execute) => self.execute_portal(execute),
                 Request::Close(close) => self.close_target(close),
-                Request::Flush(_) => self.transport.flush().map_err(Into::into),
+                Request::Flush(_) => self.flush_responses(),
                 Request::Sync(_) => Ok(()),
                 _ => Err(create_unexpected_message_error("a query")),
             };
@@ -176,6 +184,7 @@ impl<'a> Session<'a> {
 
     /// Sends the error of `result` and fails the transaction. Only a fatal error is returned.
     fn report_error(&mut self, result: Result<()>) -> Result<()> {
+        self.collect_receipt(result.is_ok());
         match result {
             // A pool that does not check its connections would otherwise keep this one forever.
             Err(error) if error.is_outdated_connection && self.record_outdated_version() => {
@@ -190,6 +199,21 @@ impl<'a> Session<'a> {
             }
             result => result,
         }
+    }
+
+    /// Keeps the receipt for the response that was just written, which has only an error unless `is_success`.
+    fn collect_receipt(&mut self, is_success: bool) {
+        self.receipts
+            .extend(Some(self.repository.take_receipt(is_success)).filter(|it| !it.is_empty()));
+    }
+
+    /// Sends the responses, and lets the clone forget their outcomes. Those of a client that has stopped
+    /// waiting stay for its next connection, because a write to its socket can still succeed.
+    fn flush_responses(&mut self) -> Result<()> {
+        let is_abandoned = !self.receipts.is_empty() && self.transport.is_closing();
+        self.transport.flush()?;
+        self.receipts.drain(..).filter(|_| !is_abandoned).for_each(Receipt::confirm);
+        Ok(())
     }
 
     /// Returns whether the client has been told before that the connection's schema version is outdated.
@@ -235,13 +259,14 @@ impl<'a> Session<'a> {
             TransactionStatus::Failed => response::TransactionStatus::Error,
         };
         self.transport.send(&ReadyForQuery::new(status))?;
+        self.flush_responses()?;
         if self.registration.registry.is_stopping() {
             return Err(WireError::create_fatal(
                 sqlstate::ADMIN_SHUTDOWN,
                 "the server is stopping",
             ));
         }
-        Ok(self.transport.flush()?)
+        Ok(())
     }
 
     /// Begins an implicit transaction for `command`, if it needs one and none is open. Returns
@@ -323,6 +348,7 @@ impl<'a> Session<'a> {
                 self.end_implicit_transaction()?;
             }
             self.transport.send(&CommandComplete::new(tag))?;
+            self.collect_receipt(true);
         }
         Ok(())
     }

@@ -38,9 +38,11 @@ impl RemoteClient {
         entry: EntryReference,
         id: Option<BranchId>,
     ) -> Result<()> {
-        let (path, id) =
-            (self.create_path(branch)?, id.unwrap_or_else(|| BranchId(rand::random())));
-        self.make_change(Change::CreateBranch { path, source: source.to_owned(), entry, id })
+        let (path, source) = (self.create_path(branch)?, source.to_owned());
+        self.make_change(match id {
+            Some(id) => Change::RecoverBranch { path, source, entry, id },
+            None => Change::CreateBranch { path, source, entry, id: BranchId(rand::random()) },
+        })
     }
 
     /// Deletes `branch` if it exists. The default branch cannot be deleted.

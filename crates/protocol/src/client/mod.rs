@@ -96,6 +96,15 @@ pub struct Response<T> {
     pub has_unanswered_attempt: bool,
 }
 
+/// Returns `request` as it is sent after an unanswered attempt, if it has scripts. A restore may have
+/// lost the remote's record of that attempt.
+fn encode_repeated_scripts(request: &Request) -> Option<Vec<u8>> {
+    let Request::Sync(path, sync) = request else { return None };
+    let mut sync = sync.scripts.is_some().then(|| sync.clone())?;
+    sync.scripts.as_mut()?.is_repeated = true;
+    Some(Request::Sync(path.clone(), sync).to_record())
+}
+
 impl RemoteClient {
     /// Returns how long a call retries while the remote is unavailable.
     pub fn get_retry_timeout(&self) -> Duration {
@@ -240,7 +249,11 @@ impl RemoteClient {
         let (mut rejection, mut has_answer) = (None, false);
         let (mut recently_failed_addresses, mut requested_delay) = (Vec::new(), None);
         let mut unreachable_addresses = HashSet::new();
+        let mut is_repetition_encoded = false;
         let error = loop {
+            if has_unanswered_attempt && !std::mem::replace(&mut is_repetition_encoded, true) {
+                encoded = encode_repeated_scripts(request).unwrap_or(encoded);
+            }
             let relay = self.router.lock().find_relay(target);
             let (address, relayed) = match relay {
                 Some(Relay { address, leader_address, .. }) => {

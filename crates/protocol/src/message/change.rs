@@ -78,6 +78,8 @@ pub enum Change {
     RevokeToken { id: u64 },
     /// Removes the records of the clones that have not contacted `database` for `inactive_for`.
     ForgetClones { database: String, inactive_for: std::time::Duration },
+    /// Like `CreateBranch`, for the lost branch that had `id`. Its scripts may have run without a record.
+    RecoverBranch { path: BranchPath, source: String, entry: EntryReference, id: super::BranchId },
 }
 
 impl Change {

@@ -138,9 +138,12 @@ impl Request {
             | Self::PutChunks { .. }
             | Self::SettleCommits { .. }
             | Self::PollUpgrade { .. }
-            | Self::Change(_, Change::CreateBranch { .. } | Change::DeleteBranch { .. }) => {
-                Role::Write
-            }
+            | Self::Change(
+                _,
+                Change::CreateBranch { .. }
+                | Change::RecoverBranch { .. }
+                | Change::DeleteBranch { .. },
+            ) => Role::Write,
             Self::Change(..) | Self::ListTokens => Role::Admin,
         }
     }

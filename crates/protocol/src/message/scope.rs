@@ -109,6 +109,7 @@ impl Change {
             | Self::CancelUpgrade { path }
             | Self::RetireVersion { path, .. }
             | Self::CreateBranch { path, .. }
+            | Self::RecoverBranch { path, .. }
             | Self::DeleteBranch { path } => path.into(),
             Self::CreateDatabase { database, .. } => {
                 Scope::Branch { database, branch: DEFAULT_BRANCH }

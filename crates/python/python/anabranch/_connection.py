@@ -31,6 +31,8 @@ class MigrationReport(TypedDict):
 class _OptionalSyncFields(TypedDict, total=False):
     migration: MigrationReport
     settled_scripts: list[dict[str, Any]]
+    settled_claims: list[dict[str, Any]]
+    outcome_ids: list[str]
     dropped_rows: list[str]
     discarded_writes: list[dict[str, Any]]
     kept_writes: list[dict[str, Any]]
@@ -70,6 +72,8 @@ class CloneSettings(NamedTuple):
 
 
 class _Handles(NamedTuple):
+    # Keeps the entry of `_repositories`.
+    shared_repository: _native.Repository
     repository: _native.Repository
     session: _native.Connection
     process_id: int
@@ -92,7 +96,8 @@ class Connection:
     def __init__(self, repository: _native.Repository, settings: Settings, autocommit: bool) -> None:
         self.autocommit = autocommit
         self._settings = settings
-        self._handles: _Handles | None = _Handles(repository, repository.connect(), os.getpid())
+        own = repository.create_session()
+        self._handles: _Handles | None = _Handles(repository, own, own.connect(), os.getpid())
 
     @property
     def in_transaction(self) -> bool:
@@ -162,7 +167,7 @@ class Connection:
         """Merges the remote's commits. If there are none, it waits up to `wait` seconds for one."""
         repository = self._get_idle_handles("pull").repository
         report = cast(SyncReport, json.loads(repository.pull(on_conflict)))
-        is_unchanged = report["pulled_commit_count"] == report["resolved_conflict_count"] == 0
+        is_unchanged = report["pulled_commit_count"] == 0 and "outcome_ids" not in report
         if wait > 0 and is_unchanged and self.wait_for_commit(wait):
             return self.pull(on_conflict)
         return report

@@ -80,7 +80,7 @@ impl BranchHandler {
         path: BranchPath,
         source: String,
         entry: EntryReference,
-        id: BranchId,
+        (id, is_recovered): (BranchId, bool),
     ) -> Result<()> {
         validate_branch_name(&path.branch)?;
         self.cluster.get_leadership()?;
@@ -115,6 +115,9 @@ impl BranchHandler {
             round.state.insert_log(&path, log)?;
             let source = source_path.branch;
             round.add_applied(Command::CreateBranch { path: path.clone(), source, entry_index });
+            if is_recovered {
+                round.execute_command(Command::SetBranchId { path: path.clone(), id })?;
+            }
             round.execute_command(Command::SetBranchId { path, id })
         };
         attempt.submit_change(change).await

@@ -80,6 +80,13 @@ impl ClientService {
             }
             C::CreateBranch { path, source, entry, id } => {
                 let (branches, attempt) = (Arc::clone(branches), attempt.clone());
+                let id = (id, false);
+                tokio::spawn(branches.create_branch(attempt, state, path, source, entry, id))
+                    .await?
+            }
+            C::RecoverBranch { path, source, entry, id } => {
+                let (branches, attempt) = (Arc::clone(branches), attempt.clone());
+                let id = (id, true);
                 tokio::spawn(branches.create_branch(attempt, state, path, source, entry, id))
                     .await?
             }

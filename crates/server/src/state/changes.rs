@@ -51,6 +51,7 @@ impl Subject {
             | Change::CancelUpgrade { path }
             | Change::RetireVersion { path, .. }
             | Change::CreateBranch { path, .. }
+            | Change::RecoverBranch { path, .. }
             | Change::DeleteBranch { path } => {
                 Self::Database { name: hash(&path.database), branch: Some(hash(&path.branch)) }
             }

@@ -103,7 +103,8 @@ pub(crate) enum Command {
         database: String,
     },
     SetRecoveryCount(u64),
-    /// Follows each `CreateBranch`, except those of releases up to 0.2.0.
+    /// Follows each `CreateBranch`, except those of releases up to 0.2.0. A second one says that an earlier
+    /// branch had the ID, and that its requests are lost. Unlike a new command, older nodes can apply that.
     SetBranchId {
         path: BranchPath,
         id: BranchId,
@@ -308,7 +309,12 @@ impl State {
                 let log = self.get_log(&source)?.fork(history, *entry_index)?;
                 self.insert_log(path, log)?;
             }
-            Command::SetBranchId { path, id } => self.get_log_mut(path)?.branch_id = Some(*id),
+            Command::SetBranchId { path, id } => {
+                let log = self.get_log_mut(path)?;
+                if log.branch_id.replace(*id) == Some(*id) {
+                    log.requests.mark_resumption(log.branch.get_tip().index);
+                }
+            }
             Command::RecordRequests { path, records } => {
                 let log = self.get_log_mut(path)?;
                 log.requests.put_records(nodes, records, log.branch.get_tip().index)?;

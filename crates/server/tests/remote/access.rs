@@ -89,6 +89,15 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
                 entry: EntryReference::default(),
             },
         ),
+        R::Change(
+            Fence::default(),
+            Change::RecoverBranch {
+                id: anabranch_protocol::BranchId([1; 8]),
+                path: path(),
+                source: DEFAULT_BRANCH.into(),
+                entry: EntryReference::default(),
+            },
+        ),
         R::Change(Fence::default(), Change::DeleteBranch { path: path() }),
     ];
     let administration = [

@@ -78,6 +78,7 @@ fn restrictions_refuse_exactly_the_writes_beyond_them() {
         "CreateBranch",
         "CreateDatabase",
         "DeleteBranch",
+        "RecoverBranch",
         "RetireVersion",
         "StartUpgrade",
     ];

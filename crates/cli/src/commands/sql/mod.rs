@@ -7,7 +7,8 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anabranch_client::{
-    CommitId, Connection, Repository, SchemaVersion, ScriptOptions, SyncReport, Value,
+    CommitId, Connection, Error as ClientError, Repository, SchemaVersion, ScriptOptions,
+    SyncReport, Value,
 };
 use serde_json::json;
 
@@ -15,7 +16,7 @@ pub use self::results::print_result_tables;
 use self::results::{ResultFormat, ResultPrinter};
 use super::commit::describe_commit;
 use super::merge::ConflictAction;
-use super::sync::print_sync_report;
+use super::sync::{print_outcomes, print_sync_report};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::quantity::{format_count, parse_version};
@@ -136,18 +137,19 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
     let sync = || {
         let result =
             repository.sync_script(&report, arguments.on_conflict.unwrap_or_default().get_policy());
-        result.map_err(|error| describe_sync_failure(error.into(), report.commit))
+        result.map_err(|error| describe_sync_failure(error, report.commit))
     };
     let sync_report = arguments.sync.then(sync).transpose()?;
+    let exchange_report = report.push.as_ref().or(sync_report.as_ref());
     if output.is_json() {
-        let mut fields =
-            report.push.as_ref().or(sync_report.as_ref()).map_or(json!({}), SyncReport::to_json);
+        let mut fields = exchange_report.map_or(json!({}), SyncReport::to_json);
         fields["changed_row_count"] = report.changed_row_count.into();
         fields["commit"] = report.commit.map(|id| id.to_string()).into();
         return output.print_remaining_fields(&fields);
     }
     if arguments.format != ResultFormat::Table {
-        return Ok(());
+        let print = |report| output.print_on_stderr(|output| print_outcomes(report, output));
+        return exchange_report.map_or(Ok(()), print);
     }
     if report.changed_row_count > 0 {
         output.print_line(describe_changes(report.changed_row_count))?;
@@ -162,13 +164,24 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
         id if arguments.commit.is_some() => output.print_line(describe_commit(id)),
         _ => Ok(()),
     }?;
+    report.push.iter().try_for_each(|report| print_outcomes(report, output))?;
     sync_report.map_or(Ok(()), |report| print_sync_report(&report, output))
 }
 
 /// Names the `commit` that stays, so that the user does not run the script a second time.
-fn describe_sync_failure(error: CommandError, commit: Option<CommitId>) -> CommandError {
+fn describe_sync_failure(error: ClientError, commit: Option<CommitId>) -> CommandError {
     // A script without a commit can still have changed local tables.
     let effect = commit.map_or("the script was applied".into(), |id| format!("committed {id:.12}"));
+    let cause = match &error {
+        ClientError::AfterResolution { cause, .. } => cause,
+        error => error,
+    };
+    if let ClientError::ClaimLost(_) | ClientError::ClaimStale(_) = cause {
+        let message = format!("{effect} and synced, but an earlier claim has failed: {error}");
+        return CommandError::new(error.get_code(), message)
+            .with_hint("do not repeat the script; run `anabranch sync` for any further outcomes");
+    }
+    let error = CommandError::from(error);
     const RETRY_ADVICE: &str = "repeat the command";
     let hint = error.hint.as_deref().unwrap_or(RETRY_ADVICE);
     let hint = hint.replace(RETRY_ADVICE, "run `anabranch sync`");

@@ -8,6 +8,7 @@ mod interleavings;
 mod lazy_clones;
 mod low_disk;
 mod missed_history;
+mod outcomes;
 mod pauses;
 mod push_marks;
 mod random_histories;

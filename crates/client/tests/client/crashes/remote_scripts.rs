@@ -3,11 +3,11 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use anabranch_client::ErrorCode;
+use anabranch_client::{ErrorCode, ResultSet};
 
 use super::host::{Fault, Host, INITIAL_SEED, NEIGHBOR, VICTIM};
-use crate::remote_scripts::{describe_outcome, take_issue};
-use crate::support::{TRACKER_ROWS, run_with_both_stores};
+use crate::remote_scripts::{TAKE_ISSUE, describe_outcome, take_issue};
+use crate::support::{TRACKER_ROWS, format_rows, run_with_both_stores};
 
 #[test]
 fn interrupted_script_commits_once_and_the_next_sync_returns_its_rows() {
@@ -16,14 +16,24 @@ fn interrupted_script_commits_once_and_the_next_sync_returns_its_rows() {
             let host = Host::create(remote, seed, TRACKER_ROWS);
             host.create_clone(VICTIM).map(|_| host).unwrap()
         };
-        let reported = RefCell::new(Vec::new());
+        // A fault can repeat a report, with the same ID and rows.
+        let reported = RefCell::new(BTreeSet::new());
         let take = |host: &Host| {
-            take_issue(&host.open_clone(VICTIM)?, "ada")
-                .map(|rows| reported.borrow_mut().push(rows))
+            let (mut connection, mut rows) =
+                (host.open_clone(VICTIM)?.connect_sql()?, ResultSet::default());
+            let report = connection.execute_on_remote(
+                TAKE_ISSUE,
+                &["ada".into()],
+                "Take",
+                Some(1),
+                &mut rows,
+            )?;
+            reported.borrow_mut().insert((report.push.unwrap().outcome_ids[0], format_rows(&rows)));
+            Ok(())
         };
         let settle = |host: &Host| {
             let scripts = host.open_clone(VICTIM)?.try_sync()?.settled_scripts;
-            reported.borrow_mut().extend(scripts.iter().map(describe_outcome));
+            reported.borrow_mut().extend(scripts.iter().map(|it| (it.id, describe_outcome(it))));
             Ok(())
         };
         let mut seen_cases = BTreeSet::new();
@@ -53,7 +63,8 @@ fn interrupted_script_commits_once_and_the_next_sync_returns_its_rows() {
                     u8::from(is_in_doubt || has_pulled).to_string(),
                     "{context}"
                 );
-                assert!(reported.len() <= 1 && reported.iter().all(|it| it == "a"), "{context}");
+                let reported = Vec::from_iter(reported.into_iter().map(|(_, rows)| rows));
+                assert_eq!(reported, vec!["a"; commit_count.parse().unwrap()], "{context}");
                 assert!(code.is_some() || has_pulled && !is_in_doubt, "{context}");
                 if let Fault::FullDisk | Fault::FailedSync = fault {
                     let denies_effect = code.is_some_and(|it| it != ErrorCode::InDoubt);

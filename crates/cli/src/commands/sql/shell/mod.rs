@@ -97,11 +97,12 @@ pub fn run_shell(
             None => shell.run_statements(&input),
         };
         shell.context.output.flush()?;
-        if let Err(error) = result {
-            shell.context.output.print_error(&error);
+        if let Err(error) = &result {
+            shell.context.output.print_error(error);
             // A pasted `.commit` must not commit the part of a script that precedes a failure.
             pending_parts.clear();
         }
+        shell.context.confirm_outcomes(result.is_ok());
     }
     if shell.connection.get_transaction_status() != TransactionStatus::Idle {
         shell.context.output.print_line("Rolled back the open transaction")?;

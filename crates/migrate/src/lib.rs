@@ -22,6 +22,7 @@ mod dialect;
 mod error;
 mod execute;
 mod file;
+mod final_key;
 mod identity;
 mod lineage;
 mod lost_digits;

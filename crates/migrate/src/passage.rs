@@ -127,8 +127,8 @@ impl Passage<'_> {
         Ok(untraced)
     }
 
-    /// Returns the rows of the output of `old` that are not confirmed to be copies of the same input rows in
-    /// this run, or `None` if they are more than `max_count`. The input `rows` may be other rows than before.
+    /// Returns the output rows of `old` and of this run that are not confirmed to be copies of the same input
+    /// rows in both, or `None` if they are more than `max_count`. The input `rows` may be other rows than before.
     pub fn list_unconfirmed_rows(
         &self,
         old: &Passage,
@@ -154,6 +154,9 @@ impl Passage<'_> {
                     add_key,
                 )?;
                 if regroup.is_traced && !rows.is_empty() {
+                    // The other row under an unconfirmed key can get another key in this step.
+                    let executor = StepExecutor::new(self.context, step, &tables, &[]);
+                    found.extend(executor.follow_rows(regroup, state, rows.clone())?);
                     let executor = StepExecutor::new(self.context, step, &old_tables, &[]);
                     rows = executor.follow_rows(regroup, old_state, rows)?;
                 }
@@ -165,7 +168,9 @@ impl Passage<'_> {
             apply_state(&mut tables, step, state);
             apply_state(&mut old_tables, step, old_state);
         }
-        self.select_existing(&old.run.output, rows).map(Some)
+        let mut existing = self.select_existing(&old.run.output, rows.clone())?;
+        existing.extend(self.select_existing(&self.run.output, rows)?);
+        Ok(Some(existing))
     }
 
     /// Returns the rows that are made of `sources`, one row or identical ones, each with what it retains

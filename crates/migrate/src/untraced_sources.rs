@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ColumnId, TableId};
+use anabranch_table::{ColumnId, TableId, TableSchema};
 use itertools::Itertools;
 
 use crate::DataFlow;
 use crate::analysis::Expansion;
 use crate::data_flow::list_selecting_inputs;
+use crate::final_key::{FinalKey, list_key_columns};
 use crate::identity::RowIdentity;
 use crate::step::{CollisionRule, Operation, Producer, Regroup, Rewrite, Step};
 
@@ -57,11 +58,9 @@ impl DataFlow<'_> {
         let elements = self.find_positional_key(table).map(|key| key.elements);
         let (output, steps) =
             (self.schema.get_table(table)?, self.list_writing_steps().collect_vec());
-        let key = output.content_key.as_ref().map_or(&output.primary_key, |it| &it.source_columns);
-        let mut keeps_keys = true;
-        for &step in steps.iter().rev() {
+        let mut key_sources = UntracedSources::from_key(output);
+        for (index, &step) in steps.iter().enumerate().rev() {
             sources.trace_step(step, self.steps);
-            let is_output = step.table.id == table;
             if step.is_insert() && self.list_dependents(step.table.id).contains(&table) {
                 for producer in step.list_producers() {
                     if includes_traced && let Some(source) = producer.origin.get_table() {
@@ -69,24 +68,28 @@ impl DataFlow<'_> {
                         sources.add_inputs(step, producer, &[source].into());
                         sources.candidates = None;
                     }
-                    sources.add_producer(
-                        step,
-                        producer,
-                        elements.is_some(),
-                        is_output && keeps_keys,
-                    );
+                    let key = FinalKey::new(self, output, &steps, index, producer);
+                    if sources.add_producer(step, producer, elements.is_some(), &key.columns)
+                        && key.is_reassigned
+                    {
+                        sources.add_later_inputs(step, producer, &key_sources, key.has_ordinals);
+                    }
                 }
             }
-            keeps_keys &= !is_output
-                || match &step.operation {
-                    Operation::Rewrite(it) => {
-                        !it.assigned_columns.iter().any(|it| key.contains(it))
-                    }
-                    _ => step.is_insert(),
-                };
+            key_sources.trace_step(step, self.steps);
         }
         sources.tables.retain(|&table, _| self.previous_schema.get_table(table).is_some());
         (!sources.tables.is_empty()).then_some(sources)
+    }
+
+    /// Returns the tables whose rows this migration keeps in `tables` or copies into them with lineage.
+    pub fn trace_copied_tables(self, mut tables: BTreeSet<TableId>) -> BTreeSet<TableId> {
+        for step in self.list_writing_steps().collect_vec().into_iter().rev() {
+            if tables.contains(&step.table.id) {
+                tables.extend(step.list_producers().iter().filter_map(|it| it.origin.get_table()));
+            }
+        }
+        tables
     }
 
     /// Returns what decides `sources`, which belong to a later migration, in the input of this one.
@@ -102,6 +105,34 @@ impl DataFlow<'_> {
 }
 
 impl UntracedSources {
+    /// Returns the key of `table`, from which [`DataFlow::trace_sources`] finds whatever feeds it.
+    pub fn from_key(table: &TableSchema) -> Self {
+        let columns = BTreeSet::from_iter(table.primary_key.iter().copied());
+        Self { tables: [(table.id, columns)].into(), ..Self::default() }
+    }
+
+    /// Adds `later`, which decides the output keys after `step`, and its inputs in `producer`.
+    fn add_later_inputs(
+        &mut self,
+        step: &Step,
+        producer: &Producer,
+        later: &Self,
+        has_ordinals: bool,
+    ) {
+        for (&table, columns) in &later.tables {
+            self.tables.entry(table).or_default().extend(columns);
+        }
+        self.displacing_tables.extend(&later.displacing_tables);
+        self.has_ranking |= later.has_ranking;
+        let columns = later.tables.get(&step.table.id);
+        let is_selecting = |column| columns.is_some_and(|it| it.contains(&column));
+        self.add_columns(list_selecting_inputs(step, producer, is_selecting));
+        if has_ordinals || later.displacing_tables.contains(&step.table.id) {
+            self.displacing_tables.insert(step.table.id);
+            self.add_inputs(step, producer, &BTreeSet::new());
+        }
+    }
+
     fn add_inputs(&mut self, step: &Step, producer: &Producer, copied_tables: &BTreeSet<TableId>) {
         let is_colliding = matches!(
             step.operation,
@@ -127,21 +158,22 @@ impl UntracedSources {
         }
     }
 
-    /// Adds the copies that `producer` inserts. `has_final_keys` states that the output has their keys.
+    /// Adds the copies that `producer` inserts, and returns whether it has any. `key` is
+    /// [`FinalKey::columns`].
     fn add_producer(
         &mut self,
         step: &Step,
         producer: &Producer,
         is_positional: bool,
-        has_final_keys: bool,
-    ) {
+        key: &[ColumnId],
+    ) -> bool {
         let identity = RowIdentity::new(step, producer);
         let is_element = |index: &usize| {
             let provenance = producer.get_provenance(step, &producer.cells[*index]);
             provenance.expansion != Expansion::None || provenance.is_computed
         };
         if !is_positional && !identity.has_untraced_copies(producer) {
-            return;
+            return false;
         }
         let elements = (0..producer.cells.len()).filter(|it| is_positional && is_element(it));
         let elements = elements.map(|index| step.table.columns[index].id).collect_vec();
@@ -149,11 +181,12 @@ impl UntracedSources {
         let copied_tables = identity.tables.iter().copied().chain(producer.origin.get_table());
         self.add_inputs(step, producer, &copied_tables.collect());
 
-        let found = list_candidates(step, producer, &identity, is_positional);
-        match self.candidates.as_mut().zip(found.filter(|_| has_final_keys)) {
+        let found = list_candidates(step, producer, &identity, is_positional, key);
+        match self.candidates.as_mut().zip(found) {
             Some((candidates, found)) => candidates.extend(found),
             None => self.candidates = None,
         }
+        true
     }
 
     /// Adds what decides the result of the earlier `step`, and returns whether that affects the sources.
@@ -184,15 +217,15 @@ impl UntracedSources {
     }
 }
 
-/// Returns the candidates for each part of the keys of `producer`, unless some part has no plain column.
+/// Returns the candidates for each part of `key` in the rows of `producer`, unless some part has no plain column.
 fn list_candidates(
     step: &Step,
     producer: &Producer,
     identity: &RowIdentity,
     is_positional: bool,
+    key: &[ColumnId],
 ) -> Option<Vec<Candidates>> {
-    let key =
-        producer.content_key.as_ref().map_or(&step.table.primary_key, |it| &it.source_columns);
+    let is_inserted_key = key == list_key_columns(step, producer);
     let trace_cell = |index: usize| producer.get_provenance(step, &producer.cells[index]);
     let is_ranked = |index: usize| !producer.references[index].ranking_columns.is_empty();
     let mut inputs = (0..producer.cells.len()).flat_map(|index| trace_cell(index).columns);
@@ -215,15 +248,19 @@ fn list_candidates(
             }
         }
         if !key_columns.is_empty() {
-            let cells = identity.own_cells.iter().flat_map(|&cell| trace_cell(cell).columns);
+            let key_cells = identity.key_cells.iter().filter(|_| !is_inserted_key);
+            let cells = identity.own_cells.iter().chain(key_cells);
+            let cells = cells.flat_map(|&cell| trace_cell(cell).columns);
             let columns = cells.filter(|it| it.0 == index).map(|it| it.1);
             let columns = columns.chain(reference.selecting_columns.iter().copied());
             let is_group = identity.is_grouped && !has_source_keys && !is_positional;
             let member_columns = is_group.then(|| columns.sorted().dedup().collect());
             found.push(Candidates { table: table.id, key_columns, member_columns, is_positional });
+        } else if !is_inserted_key && identity.references.contains(&index) {
+            return None;
         }
     }
     let has_candidates = |table: &TableId| found.iter().any(|it| it.table == *table);
     let source = producer.origin.get_table().filter(|_| is_positional);
-    identity.tables.iter().chain(&source).all(has_candidates).then_some(found)
+    (!key.is_empty() && identity.tables.iter().chain(&source).all(has_candidates)).then_some(found)
 }

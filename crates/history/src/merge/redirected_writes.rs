@@ -5,9 +5,12 @@
 //! this decides only whether commits are accepted.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use anabranch_table::{ColumnId, ForeignKey, Key, RowId, TableSchema, Value};
+use anabranch_table::{
+    ColumnId, ForeignKey, Key, RowId, SchemaVersion, TableId, TableSchema, Value,
+};
 use itertools::Itertools;
 
 use super::amended::WriteStatus;
@@ -96,6 +99,7 @@ impl WriteCheck<'_> {
                             (is_incoming && write.stamp.position < self.entry.first_position)
                                 || redirect.scope != RedirectScope::References
                                 || !has_parent_origins(table, &write, key)
+                                || self.may_have_released_lineage(redirect.table)?
                         }
                         None => self.is_affected(table, &write, placed)?,
                     };
@@ -149,6 +153,22 @@ impl WriteCheck<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a retirement may have released lineage on the path of the rows of `table`, so that
+    /// origins no longer tell whether one of them has moved.
+    fn may_have_released_lineage(&self, table: TableId) -> Result<bool> {
+        let (rows, mut tables) = (self.rows, BTreeSet::from([table]));
+        for version in (2..=rows.version.0).rev().map(SchemaVersion) {
+            for &table in &tables {
+                if rows.is_lineage_released(version, table)? {
+                    return Ok(true);
+                }
+            }
+            let plan = rows.history.get_plan(rows.branch, version)?;
+            tables = plan.get_data_flow().trace_copied_tables(tables);
+        }
+        Ok(false)
     }
 
     /// Returns the newest writes to a row that are made or restored at `first_position` or later, or those

@@ -26,7 +26,7 @@ pub(super) struct CauseFinder<'a>(pub ConsequenceCheck<'a>);
 
 impl CauseFinder<'_> {
     /// Returns `after` with only the deletes among `writes`, whose effects are no conflict. If a
-    /// migration fails on those rows, it returns `before`.
+    /// migration fails on those rows, it omits the deletes too.
     pub fn build_baseline(self, writes: &LateWrites) -> Result<Branch> {
         let ConsequenceCheck { before, after, .. } = self.0;
         let select_existing = |row: Result<VersionedRow>| {
@@ -34,7 +34,7 @@ impl CauseFinder<'_> {
             Ok(self.0.create_tracer(after).read_head_value(&row)?.map(|_| row))
         };
         let list_rows = || writes.list_changed_rows().map(select_existing).flatten_ok();
-        Ok(self.copy_rows(after, before, list_rows)?.unwrap_or_else(|| before.clone()))
+        self.copy_rows(after, before, list_rows)?.map_or_else(|| self.revert_writes(writes), Ok)
     }
 
     /// Returns `after` without any of `writes`, or `before` if a migration fails on those rows.

@@ -329,10 +329,13 @@ impl<'a> KeyCheck<'a> {
     }
 }
 
-/// Returns whether `older` has a row from an insert that the author `stamp` did not have in effect.
+/// Returns whether `older` has a row from an insert that the author `stamp` did not have in effect, or one
+/// that has returned because a removal which that author had is discarded.
 fn has_new_row(older: &OlderKey, stamp: &Stamp) -> bool {
     let newest = older.history.list_newest_key_writes();
     newest.iter().any(|it| !it.write.is_delete() && !it.is_effective_for(stamp))
+        || (older.list_changed_key_writes(stamp).iter())
+            .any(|it| !it.is_effective() && it.write.is_row_removal())
 }
 
 /// Returns the position and the column of each of `updates` that no other one of its cell descends from.

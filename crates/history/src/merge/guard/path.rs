@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_migrate::Source;
-use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableSchema, Value};
+use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableId, TableSchema, Value};
 
 use super::retired_sources::RetiredSources;
 use super::target_history::KeyHistory;
@@ -47,6 +47,8 @@ pub(super) struct PathWrite {
     pub is_plain_insert: bool,
     /// The new value of a cell.
     pub value: Option<Value>,
+    /// The cells of the path in the row that the write inserts.
+    pub inserted_cells: Vec<(ColumnId, Value)>,
     /// Whether the write belongs to an operation, as a foreign key action does, if that was recorded.
     pub is_linked: Option<bool>,
 }
@@ -285,7 +287,7 @@ impl<'a> PathReader<'a> {
         if seen_sources.is_empty() {
             return Ok(seen == merged && self.has_unchanged_source(&key, view)?);
         }
-        if self.is_lineage_released(&key)? {
+        if self.rows.is_lineage_released(version, merged.table)? {
             for source in seen_sources.into_iter().filter(|_| seen == merged) {
                 if self.is_unchanged(self.find_source_cells(&key, source)?, view)? {
                     return Ok(true);
@@ -372,7 +374,7 @@ impl<'a> PathReader<'a> {
         if cells.version.0 <= 1 || !self.may_lack_older_writes() {
             return Ok(true);
         }
-        if self.is_lineage_released(cells)? {
+        if self.rows.is_lineage_released(cells.version, cells.row.table)? {
             return Ok(!self.retired_sources.may_differ(self, cells, view)?);
         }
         let mut sources = self.rows.get_lineage().list_sources(cells.version, &cells.row)?;
@@ -423,6 +425,12 @@ impl<'a> PathReader<'a> {
                     value: column
                         .and_then(|it| write.find_cell_change(it))
                         .map(|cell| cell.after.clone()),
+                    inserted_cells: Vec::from_iter(write.get_inserted_row().into_iter().flat_map(
+                        |row| {
+                            let indexes = table.get_column_indexes(&cells.columns);
+                            indexes.map(|index| (table.columns[index].id, row[index].clone()))
+                        },
+                    )),
                     is_linked: write
                         .write
                         .metadata
@@ -446,17 +454,23 @@ impl<'a> PathReader<'a> {
         Ok(writes)
     }
 
-    fn is_lineage_released(self, cells: &Cells) -> Result<bool> {
-        let RowMerger { history, branch, .. } = *self.rows;
-        Ok(cells.version <= branch.first_live_version
-            && !history.get_record(branch, cells.version)?.lineage_map.is_identity(cells.row.table))
-    }
-
     /// Returns the cells of `source` from which the migration derives `cells` and their row's key.
     pub fn find_source_cells(self, cells: &Cells, source: &RowId) -> Result<Cells> {
         let tables = [cells.row.table, source.table];
         let columns = self.rows.list_input_columns(cells.version, tables, &cells.columns)?;
         Ok(Cells { version: SchemaVersion(cells.version.0 - 1), row: source.clone(), columns })
+    }
+}
+
+impl RowMerger<'_> {
+    /// Returns whether a retirement has released lineage that the migration to `version` had for `table`.
+    pub(in crate::merge) fn is_lineage_released(
+        &self,
+        version: SchemaVersion,
+        table: TableId,
+    ) -> Result<bool> {
+        Ok(version <= self.branch.first_live_version
+            && !self.history.get_record(self.branch, version)?.lineage_map.is_identity(table))
     }
 }
 

@@ -7,19 +7,45 @@ use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
 
-use anabranch_migrate::Candidates;
+use anabranch_migrate::{Candidates, UntracedSources};
 use anabranch_table::{Key, RowId, SchemaVersion, TableId, TableSchema, diff_rows};
 use itertools::Itertools;
 
 use super::path::View;
 use super::source_changes::{PartialRow, SourceChange, SourcesByVersion};
 use crate::history::get_table;
+use crate::merge::row::RowMerger;
 use crate::merge::write_check::WriteCheck;
 use crate::stamp::Stamp;
 use crate::{Result, WriteTarget};
 
-/// The version that a migration creates, and a table into which it inserts copies.
-type CopyTable = (SchemaVersion, TableId);
+/// A table into which the migration to `version` copies rows or in which it rekeys them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct CopyTable {
+    version: SchemaVersion,
+    table: TableId,
+    kind: SourceKind,
+}
+
+/// Which inputs of the keys of a [`CopyTable`] are compared.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SourceKind {
+    /// Those of the copies that its migration makes without lineage.
+    Untraced,
+    /// All, since a row may come from a copy that an earlier migration has made without lineage.
+    Inherited,
+    /// Those of other rows than the source, as of a parent, if no recorded redirect covers their changes.
+    LookedUp,
+}
+
+/// What a write or a reference has recorded about its row.
+#[derive(Clone, Copy)]
+pub(super) struct Evidence {
+    /// Whether it has the row's origins, as far as the lineage has them.
+    pub has_origins: bool,
+    /// Whether it has the digest of the merged base row.
+    pub has_base_digest: bool,
+}
 
 /// Finds the changes of the possible sources of copies. For each table, it reads the candidates at most once.
 pub(super) struct PossibleSources<'a> {
@@ -28,6 +54,10 @@ pub(super) struct PossibleSources<'a> {
     /// A position, and the changes from there on.
     changes: BTreeMap<CopyTable, (u64, Rc<[SourceChange]>)>,
     indexes: BTreeMap<CopyTable, Option<CandidateIndex>>,
+    /// The tables of each version that depend on a copy without lineage of an earlier one.
+    inheriting_tables: BTreeSet<(SchemaVersion, TableId)>,
+    /// The tables of the merged version whose rows may need a proof.
+    checked_tables: BTreeSet<TableId>,
 }
 
 /// A base row that a migration may have copied without lineage, and the changes of its possible sources.
@@ -43,39 +73,44 @@ pub(super) struct UntracedCopy {
 impl<'a> PossibleSources<'a> {
     pub fn new(check: &'a WriteCheck<'a>) -> Result<Self> {
         let (rows, mut sources) = (check.rows, BTreeMap::new());
+        let (mut copy_tables, mut checked_tables) = (BTreeSet::new(), BTreeSet::new());
+        let mut inheriting_tables = BTreeSet::new();
+        // Only a commit from before the upgrade to the merged version has recorded no redirects.
+        let upgrade_position = rows.branch.get_first_position(rows.version);
+        let lacks_redirects = check.find_unseen_position().is_some_and(|it| it < upgrade_position);
         for version in (2..=rows.version.0).map(SchemaVersion) {
             let plan = rows.history.get_plan(rows.branch, version)?;
+            let data_flow = plan.get_data_flow();
+            for tables in [&mut copy_tables, &mut checked_tables] {
+                if !tables.is_empty() {
+                    data_flow.add_dependent_tables(tables);
+                }
+            }
+            inheriting_tables.extend(copy_tables.iter().map(|&table| (version, table)));
             for &table in plan.schema().tables.keys() {
-                let Some(mut found) = plan.get_data_flow().find_untraced_sources(table) else {
-                    continue;
-                };
-                let by_version: &mut SourcesByVersion =
-                    sources.entry((version, table)).or_default();
-                for older in (1..version.0).rev().map(SchemaVersion) {
-                    by_version.insert(older, found.clone());
-                    if older.0 > 1 {
-                        let plan = rows.history.get_plan(rows.branch, older)?;
-                        found = plan.get_data_flow().trace_sources(found);
+                if let Some(found) = data_flow.find_untraced_sources(table) {
+                    let copies = CopyTable { version, table, kind: SourceKind::Untraced };
+                    sources.insert(copies, trace_older_versions(rows, version, found)?);
+                    copy_tables.insert(table);
+                    checked_tables.insert(table);
+                }
+                if lacks_redirects && rows.is_lineage_released(version, table)? {
+                    let copies = CopyTable { version, table, kind: SourceKind::LookedUp };
+                    let found = find_key_sources(rows, copies)?;
+                    if found.values().any(|it| !it.tables.is_empty()) {
+                        sources.insert(copies, found);
+                        checked_tables.insert(table);
                     }
                 }
             }
         }
-        Ok(Self { check, sources, changes: BTreeMap::new(), indexes: BTreeMap::new() })
+        let (changes, indexes) = Default::default();
+        Ok(Self { check, sources, changes, indexes, inheriting_tables, checked_tables })
     }
 
-    /// Returns the tables of the merged version that may have copies without lineage.
-    pub fn list_tables(&self) -> Result<BTreeSet<TableId>> {
-        let (rows, mut tables) = (self.check.rows, BTreeSet::new());
-        for version in (2..=rows.version.0).map(SchemaVersion) {
-            if !tables.is_empty() {
-                rows.history
-                    .get_plan(rows.branch, version)?
-                    .get_data_flow()
-                    .add_dependent_tables(&mut tables);
-            }
-            tables.extend(self.sources.keys().filter(|it| it.0 == version).map(|it| it.1));
-        }
-        Ok(tables)
+    /// Returns the tables of the merged version whose rows may have another source than the lineage tells.
+    pub fn list_tables(&self) -> BTreeSet<TableId> {
+        self.checked_tables.clone()
     }
 
     /// Returns the copies that the merged base row `row` is or comes from, with the changes at
@@ -83,49 +118,81 @@ impl<'a> PossibleSources<'a> {
     pub(super) fn list_copies(
         &mut self,
         row: &RowId,
+        evidence: Evidence,
         first_position: u64,
     ) -> Result<Vec<UntracedCopy>> {
         let rows = self.check.rows;
         let is_absent = rows.history.get_base_row(rows.branch, rows.version, row)?.is_none();
-        self.list_copies_at(rows.version, row, is_absent, first_position)
-    }
-
-    fn list_copies_at(
-        &mut self,
-        version: SchemaVersion,
-        row: &RowId,
-        is_absent: bool,
-        first_position: u64,
-    ) -> Result<Vec<UntracedCopy>> {
-        let (check, table, mut copies) = (self.check, (version, row.table), Vec::new());
-        if let Some(sources) = self.sources.get(&table) {
-            let (position, changes) = self.changes.entry(table).or_insert((u64::MAX, [].into()));
-            if first_position < *position {
-                // The scanned part of the log at least doubles, so that all scans take linear time.
-                let length = check.entry.first_position.saturating_sub(*position);
-                *position = first_position.min(position.saturating_sub(length));
-                *changes = check.scan_changes(sources, *position)?.into();
+        let (mut pending, mut copies) = (vec![(rows.version, row.clone())], Vec::new());
+        while let Some((version, row)) = pending.pop() {
+            for table in self.list_copy_tables(version, row.table, evidence)? {
+                let changes = self.read_changes(table, first_position)?;
+                if !changes.is_empty() {
+                    let key = self.read_key_cells(table, &row)?;
+                    copies.push(UntracedCopy { table, key, changes, is_absent });
+                }
             }
-            let changes = Rc::clone(changes);
-            let has_candidates = sources[&SchemaVersion(version.0 - 1)].candidates.is_some();
-            if !changes.is_empty() {
-                let key = if has_candidates { self.read_key_cells(version, row)? } else { None };
-                copies.push(UntracedCopy { table, key, changes, is_absent });
-            }
-        }
-        for source in check.rows.list_exact_sources(version, row)? {
-            let previous = SchemaVersion(version.0 - 1);
-            copies.extend(self.list_copies_at(previous, &source, is_absent, first_position)?);
+            let sources = rows.list_exact_sources(version, &row)?.into_iter().rev();
+            pending.extend(sources.map(|source| (SchemaVersion(version.0 - 1), source)));
         }
         Ok(copies)
     }
 
-    /// Returns the cells from which the key of the base row `row` is derived, unless they are unavailable.
-    fn read_key_cells(&self, version: SchemaVersion, row: &RowId) -> Result<Option<PartialRow>> {
-        let rows = self.check.rows;
+    /// Returns what must be compared for a row of `table` in the base of `version`, beyond its lineage.
+    fn list_copy_tables(
+        &mut self,
+        version: SchemaVersion,
+        table: TableId,
+        evidence: Evidence,
+    ) -> Result<Vec<CopyTable>> {
+        let (rows, mut kinds) = (self.check.rows, vec![SourceKind::Untraced]);
+        if self.inheriting_tables.contains(&(version, table))
+            && !rows.history.get_record(rows.branch, version)?.lineage_map.is_identity(table)
+            && (!evidence.has_origins || rows.is_lineage_released(version, table)?)
+        {
+            let copies = CopyTable { version, table, kind: SourceKind::Inherited };
+            if let btree_map::Entry::Vacant(entry) = self.sources.entry(copies) {
+                entry.insert(find_key_sources(rows, copies)?);
+            }
+            kinds.push(SourceKind::Inherited);
+        }
+        kinds.extend((!evidence.has_base_digest).then_some(SourceKind::LookedUp));
+        let tables = kinds.into_iter().map(|kind| CopyTable { version, table, kind });
+        Ok(tables.filter(|it| self.sources.contains_key(it)).collect())
+    }
+
+    /// Returns the changes of the sources of `table`, with at least those at `first_position` or later.
+    fn read_changes(
+        &mut self,
+        table: CopyTable,
+        first_position: u64,
+    ) -> Result<Rc<[SourceChange]>> {
+        let (check, rows) = (self.check, self.check.rows);
+        let (position, changes) = self.changes.entry(table).or_insert((u64::MAX, [].into()));
+        if first_position < *position {
+            // The scanned part of the log at least doubles, so that all scans take linear time.
+            let length = check.entry.first_position.saturating_sub(*position);
+            *position = first_position.min(position.saturating_sub(length));
+            let mut found = check.scan_changes(&self.sources[&table], *position)?;
+            if table.kind == SourceKind::LookedUp {
+                let upgrade_position = rows.branch.get_first_position(rows.version);
+                found.retain(|change| change.stamp.position < upgrade_position);
+            }
+            *changes = found.into();
+        }
+        Ok(Rc::clone(changes))
+    }
+
+    /// Returns the cells of the base row `row` that the candidates for its key have, unless it has no
+    /// known candidates or the cells are unavailable.
+    fn read_key_cells(&self, copies: CopyTable, row: &RowId) -> Result<Option<PartialRow>> {
+        let (rows, version) = (self.check.rows, copies.version);
+        let sources = &self.sources[&copies][&SchemaVersion(version.0 - 1)];
+        let Some(candidates) = &sources.candidates else { return Ok(None) };
         let schema = rows.history.get_schema(rows.branch, version)?;
         let table = get_table(&schema, row.table)?;
-        if table.content_key.is_none() {
+        let mut columns = candidates.iter().flat_map(|it| &it.key_columns);
+        if columns.all(|it| table.primary_key.contains(&it.0)) {
             let cells = table.primary_key.iter().copied().zip(table.decode_key(&row.key)?);
             return Ok(Some(cells.collect()));
         }
@@ -159,7 +226,8 @@ impl<'a> PossibleSources<'a> {
         let (check, changes) = (self.check, copy.changes.iter());
         let any_causes =
             check.find_unseen_change(changes.clone().filter(|it| !it.is_additive), author, view)?;
-        let (sources, previous) = (&self.sources[&copy.table], SchemaVersion(copy.table.0.0 - 1));
+        let (sources, previous) =
+            (&self.sources[&copy.table], SchemaVersion(copy.table.version.0 - 1));
         // A delete of a copy merges with the delete of its source. Any other source may get another key.
         let has_only_deletes = |is_included: &dyn Fn(&SourceChange) -> bool| -> Result<bool> {
             let others = changes.clone().filter(|it| !it.is_delete && is_included(it));
@@ -196,6 +264,41 @@ impl<'a> PossibleSources<'a> {
         let changed_count: Option<usize> = unseen.map(|it| it.count_members(sources, key)).sum();
         Ok(own_causes.filter(|_| changed_count.is_none_or(|count| count >= row_count)))
     }
+}
+
+/// Returns what decides `found`, which are inputs of the migration to `version`, at each version before it.
+fn trace_older_versions(
+    rows: &RowMerger,
+    version: SchemaVersion,
+    mut found: UntracedSources,
+) -> Result<SourcesByVersion> {
+    let mut by_version = SourcesByVersion::new();
+    for older in (1..version.0).rev().map(SchemaVersion) {
+        by_version.insert(older, found.clone());
+        if older.0 > 1 {
+            found = rows.history.get_plan(rows.branch, older)?.get_data_flow().trace_sources(found);
+        }
+    }
+    Ok(by_version)
+}
+
+/// Returns what can feed the keys of `copies` or select their rows, through all migrations up to theirs.
+fn find_key_sources(rows: &RowMerger, copies: CopyTable) -> Result<SourcesByVersion> {
+    let plan = rows.history.get_plan(rows.branch, copies.version)?;
+    let key = UntracedSources::from_key(get_table(plan.schema(), copies.table)?);
+    let found = plan.get_data_flow().trace_sources(key);
+    let mut by_version = trace_older_versions(rows, copies.version, found)?;
+    let mut own_tables = BTreeSet::from([copies.table]);
+    for (older, UntracedSources { tables, displacing_tables, .. }) in by_version.iter_mut().rev() {
+        let plan = rows.history.get_plan(rows.branch, SchemaVersion(older.0 + 1))?;
+        own_tables = plan.get_data_flow().trace_copied_tables(own_tables);
+        tables.retain(|table, _| {
+            let is_own = own_tables.contains(table) && !displacing_tables.contains(table);
+            plan.previous_schema().get_table(*table).is_some()
+                && !(is_own && copies.kind == SourceKind::LookedUp)
+        });
+    }
+    Ok(by_version)
 }
 
 /// The candidates for all keys of one table of copies.
@@ -258,7 +361,8 @@ impl CandidateIndex {
         copy: &PartialRow,
     ) -> Option<usize> {
         let count_rows = |candidates: &Candidates| {
-            let values = candidates.key_columns.iter().map(|it| &copy[&it.0]);
+            let values = candidates.key_columns.iter().map(|it| copy.get(&it.0));
+            let values: Vec<_> = values.collect::<Option<_>>()?;
             let hash = self.hash_key(candidates, &Key::from_values(values));
             let entries = &self.entries[self.entries.partition_point(|it| it.0 < hash)..];
             let entries = &entries[..entries.partition_point(|it| it.0 == hash)];

@@ -54,9 +54,9 @@ impl SourceChange {
             let ChangedRows::Listed(_, states) = &self.rows else { return true };
             let Candidates { key_columns, is_positional, .. } = candidates;
             let has_key = |state: &PartialRow| {
-                key_columns
-                    .iter()
-                    .all(|it| state.get(&it.1).is_none_or(|value| *value == copy[&it.0]))
+                key_columns.iter().all(|it| {
+                    state.get(&it.1).zip(copy.get(&it.0)).is_none_or(|(input, key)| input == key)
+                })
             };
             let is_writing_key = key_columns.iter().any(|it| self.columns.contains(&it.1));
             (self.columns.is_empty() || is_writing_key || *is_positional)

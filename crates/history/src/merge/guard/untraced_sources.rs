@@ -12,7 +12,8 @@ use anabranch_table::{ForeignKey, Key, RowId, Schema, TableId, TableSchema};
 use itertools::Itertools;
 
 use super::path::View;
-use super::possible_sources::{PossibleSources, UntracedCopy};
+use super::possible_sources::{Evidence, PossibleSources, UntracedCopy};
+use crate::base_view::BaseView;
 use crate::effect::{Redirect, RedirectScope};
 use crate::merge::amended::list_amended_writes;
 use crate::merge::write_check::{TableWrite, WriteCheck};
@@ -94,7 +95,7 @@ impl WriteCheck<'_> {
             (incoming.tables.clone(), incoming.redirected_rows.clone());
         let (sources, confirmations) =
             (PossibleSources::new(self)?, [(first_position, incoming)].into());
-        let tables = sources.list_tables()?;
+        let tables = sources.list_tables();
         let mut check =
             SourceCheck { check: self, sources, confirmations, first_position, conflicts };
         for parent in tables.into_iter().filter_map(|it| self.head.schema.get_table(it)) {
@@ -173,7 +174,9 @@ impl SourceCheck<'_> {
             let is_accepted = is_accepted && write.stamp.position < position;
             if (reference.is_some() || write.has_base_row())
                 && write.stamp.ancestors.get_prefix() < rows.older_write_end_position
-                && let Some(causes) = self.find_causes(&row, (table, &write), is_accepted)?
+                && let evidence = self.read_evidence((table, &write), reference)?
+                && let Some(causes) =
+                    self.find_causes((&row, evidence), (table, &write), is_accepted)?
             {
                 let mut conflict = check.create_conflict(table, &write, reference, None)?;
                 conflict.causes.extend(causes);
@@ -183,11 +186,29 @@ impl SourceCheck<'_> {
         Ok(())
     }
 
+    /// Returns what `write` has recorded about its own row, or about the parent of its `reference`.
+    fn read_evidence(
+        &self,
+        (table, write): TableWrite,
+        reference: Option<&ForeignKey>,
+    ) -> Result<Evidence> {
+        let (rows, write) = (self.check.rows, &write.write);
+        if reference.is_some() {
+            let has_origins = write.metadata.as_ref().is_some_and(|it| !it.lacks_parents);
+            return Ok(Evidence { has_origins, has_base_digest: false });
+        }
+        let base = BaseView::new(rows.history, rows.branch, rows.version, table)?;
+        let pair = base.get_row(&write.key)?.zip(write.observed_base.as_ref());
+        // A write to an absent row reaches no other one.
+        let has_base_digest = pair.is_none_or(|((_, digest), seen)| digest == seen.digest);
+        Ok(Evidence { has_origins: true, has_base_digest })
+    }
+
     /// Unless the base row `row` is proved to be the one that the author of `write` meant, returns the
     /// written keys and cells that prevent that. `is_accepted` states that the write was valid in the log.
     fn find_causes(
         &mut self,
-        row: &RowId,
+        row: (&RowId, Evidence),
         write: TableWrite,
         is_accepted: bool,
     ) -> Result<Option<Vec<WriteTarget>>> {
@@ -203,8 +224,8 @@ impl SourceCheck<'_> {
         }
         let (prefix, view) = (author.ancestors.get_prefix(), |it: &Stamp| author.includes(it));
         let mut causes = None;
-        for copy in self.sources.list_copies(row, prefix)? {
-            let end_position = self.follow_confirmations(row, &copy, author)?;
+        for copy in self.sources.list_copies(row.0, row.1, prefix)? {
+            let end_position = self.follow_confirmations(row.0, &copy, author)?;
             let extended = |it: &Stamp| it.position < end_position || view(it);
             causes = self.sources.find_difference(&copy, author, &extended)?;
             if causes.is_some() {
@@ -226,12 +247,12 @@ impl SourceCheck<'_> {
     /// commit below `first_position`.
     fn find_difference(
         &mut self,
-        row: &RowId,
+        (row, evidence): (&RowId, Evidence),
         author: &Stamp,
         first_position: u64,
         view: View,
     ) -> Result<Option<Vec<WriteTarget>>> {
-        let copies = self.sources.list_copies(row, first_position)?;
+        let copies = self.sources.list_copies(row, evidence, first_position)?;
         let mut results = copies.iter().map(|it| self.sources.find_difference(it, author, view));
         results.find_map(Result::transpose).transpose()
     }

@@ -1,7 +1,9 @@
 //! Operations: the groups of a commit's writes that can only be discarded together.
 //!
-//! The keys of a key change belong to one operation, and so do a foreign key action and its cause.
+//! The keys of a key change belong to one operation, and so do a foreign key action and its cause, and
+//! the columns of one reference.
 
+mod references;
 mod replay;
 mod unrecorded;
 
@@ -9,6 +11,7 @@ use std::collections::BTreeMap;
 
 use anabranch_table::{RowId, SchemaVersion, TableId};
 
+use self::references::{list_reference_operations, merge_overlapping_operations};
 pub(crate) use self::replay::link_possible_actions;
 use crate::{Branch, Changeset, CommitContent, History, Result, TableWrites, WriteTarget};
 
@@ -44,10 +47,20 @@ impl History {
         branch: &Branch,
         commit: &CommitContent,
     ) -> Result<Vec<Operation>> {
-        match unrecorded::infer_moves(commit) {
-            Some(moves) => Ok(moves),
-            None => self.list_changeset_operations(branch, commit.list_affected_changesets()),
+        if let Some(moves) = unrecorded::infer_moves(commit) {
+            return Ok(moves);
         }
+        let mut operations =
+            self.list_changeset_operations(branch, commit.list_affected_changesets())?;
+        let linked_count = operations.len();
+        for changeset in commit.list_affected_changesets() {
+            let schema = self.get_schema(branch, changeset.version)?;
+            operations.extend(list_reference_operations(self.get_nodes(), &schema, changeset)?);
+        }
+        Ok(match operations.len() > linked_count {
+            true => merge_overlapping_operations(operations),
+            false => operations,
+        })
     }
 
     fn list_changeset_operations<'a>(

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use anabranch_sql::{LinkedCells, OperationLog, OperationRecorder, RowSource};
-use anabranch_table::{ForeignKey, ForeignKeyAction, RowId, Schema};
+use anabranch_table::{ColumnId, ForeignKey, ForeignKeyAction, RowId, Schema, TableSchema, Value};
 use anabranch_tree::NodeStore;
+use itertools::Itertools;
 
 use super::Operation;
 use super::unrecorded::infer_operations;
@@ -85,7 +86,8 @@ pub(crate) fn link_possible_actions(
     Ok(())
 }
 
-/// Links the writes of each of `operations`, which are those of `changeset`.
+/// Links the writes of each of `operations`, which are those of `changeset`. An action on one column is
+/// linked to its own cause, so that a later assignment can leave the operation.
 fn record_links(
     nodes: &NodeStore,
     schema: &Schema,
@@ -95,18 +97,64 @@ fn record_links(
 ) -> Result<()> {
     let tables = BTreeMap::from_iter(changeset.tables.iter().map(|(id, writes)| (id, writes)));
     for operation in operations {
-        let mut first = None;
+        let mut parts = Vec::new();
         for WriteTarget { row, column, .. } in &operation.targets {
-            let delta =
-                tables[&row.table].find_delta(nodes, get_table(schema, row.table)?, &row.key)?;
+            let table = get_table(schema, row.table)?;
+            let delta = tables[&row.table].find_delta(nodes, table, &row.key)?;
             // A moved row is linked under its former key.
             if !matches!(delta, Some(RowDelta::Insert(_))) {
                 let cells = LinkedCells::new(row.clone(), Vec::from_iter(*column));
-                recorder.record_link(first.get_or_insert_with(|| cells.clone()), &cells)?;
+                parts.push((list_former_values(table, &cells, delta)?, cells));
+            }
+        }
+        let mut releasing_parts = BTreeMap::new();
+        for (values, cells) in parts.iter().filter(|_| operation.is_recorded) {
+            releasing_parts.extend(values.iter().map(|it| ((cells.row.table, it), cells)));
+        }
+        let mut first = None;
+        for (values, cells) in &parts {
+            let keys = get_table(schema, cells.row.table)?.foreign_keys.iter();
+            let key = keys.filter(|it| it.columns == cells.columns).exactly_one().ok();
+            // A cell that is referenced can be the cause of further actions.
+            let mut references = schema.list_references_to(cells.row.table);
+            let is_referenced = references
+                .any(|(_, key)| cells.columns.iter().any(|it| key.parent_columns.contains(it)));
+            let cause =
+                key.zip(values.first()).filter(|_| !is_referenced).and_then(|(key, value)| {
+                    let referenced = (key.parent_columns[0], value.1.clone());
+                    releasing_parts.get(&(key.parent_table, &referenced)).copied()
+                });
+            match cause {
+                Some(cause) => recorder
+                    .record_link(cause, &LinkedCells { is_action: true, ..cells.clone() })?,
+                None => recorder.record_link(*first.get_or_insert(cells), cells)?,
             }
         }
     }
     Ok(())
+}
+
+/// Returns the values that `cells` of `table` had before `delta`, as far as that tells.
+fn list_former_values(
+    table: &TableSchema,
+    cells: &LinkedCells,
+    delta: Option<RowDelta>,
+) -> Result<Vec<(ColumnId, Value)>> {
+    Ok(match delta {
+        Some(RowDelta::Delete(row)) => {
+            let values = table.columns.iter().zip(table.decode_row(&cells.row.key, &row)?);
+            let is_unique = |id: &ColumnId| {
+                table.primary_key == [*id]
+                    || table.indexes.iter().any(|it| it.is_unique && it.columns == [*id])
+            };
+            values.map(|(column, value)| (column.id, value)).filter(|it| is_unique(&it.0)).collect()
+        }
+        Some(RowDelta::Update(changes)) => {
+            let changes = changes.into_iter().filter(|it| cells.columns.contains(&it.column));
+            changes.map(|it| (it.column, it.before)).collect()
+        }
+        _ => Vec::new(),
+    })
 }
 
 /// Returns the log's entry for the key of `write`. An insert needs one only if `is_released`.

@@ -22,11 +22,13 @@
 
 mod action;
 mod commands;
+mod composite_references;
 mod decisions;
 mod fixed_histories;
 mod fleet;
 pub mod lazy;
 mod ledger;
+mod migrated_rows;
 mod reused_keys;
 mod schema;
 pub mod seeds;

@@ -143,6 +143,7 @@ impl Merging<'_> {
 
     fn refuse_side(&mut self, stop: &Stop, conflict: &Conflict, winner: Side) -> Error {
         let Conflict { message, version, .. } = conflict;
+        self.is_side_refused = true;
         let message = format!("the rows of that side do not resolve the conflict: {message}");
         if *version >= self.get_oldest_live_version(stop) {
             return self.refuse_choice(stop, winner, message);
@@ -155,6 +156,7 @@ impl Merging<'_> {
     }
 
     fn refuse_choice(&mut self, stop: &Stop, winner: Side, message: String) -> Error {
+        self.is_side_refused = true;
         match self.can_win_without_renumbering(stop, winner) {
             Ok(can_win) => self.is_blocked_by_renumbering = can_win,
             Err(error) => return error,
@@ -162,7 +164,7 @@ impl Merging<'_> {
         let mut hint =
             "choose the other side and then repeat the write that it discards, or correct the rows with \
             `anabranch resolve --sql`".to_owned();
-        if self.drafts.iter().any(Draft::has_choice) {
+        if self.resumed_drafts.iter().any(Draft::has_choice) {
             hint += "; the earlier choices of this merge still apply, so to change them run \
                 `anabranch merge --abort` and repeat the merge or the sync";
         }

@@ -48,6 +48,11 @@ impl Draft {
         !self.winners.is_empty()
     }
 
+    /// Returns whether a part has the writes of a user's statements.
+    pub fn has_statements(&self) -> bool {
+        self.winners.contains(&None)
+    }
+
     /// Returns whether statements or the opposite of `winner` have decided a conflict.
     pub fn has_other_winner(&self, winner: Side) -> bool {
         self.winners.iter().any(|it| *it != Some(winner))

@@ -22,9 +22,10 @@ use std::cell::OnceCell;
 pub(crate) use self::resolve::{resolve_conflicts, resolve_with_sql};
 use anabranch_base::ErrorCode;
 pub use anabranch_history::Side;
-use anabranch_history::{CommitId, Conflict};
+use anabranch_history::{Branch, CommitId, Conflict};
 use anabranch_store::ChunkHash;
 use anabranch_table::SchemaVersion;
+use anabranch_tree::{Direction, NodeStore};
 use serde::{Deserialize, Serialize};
 
 use self::attempt::Attempt;
@@ -109,6 +110,8 @@ pub(crate) struct Merging<'a> {
     has_discarded_choices: bool,
     /// Whether the last refused choice would succeed without renumbered inserts.
     is_blocked_by_renumbering: bool,
+    /// Whether the last choice failed because its side cannot win, and not because it needs a user.
+    is_side_refused: bool,
     renumbers_inserts: bool,
     /// This command has found that the versions below this one are retired.
     oldest_live_version: SchemaVersion,
@@ -136,6 +139,7 @@ impl<'a> Merging<'a> {
             timelines: StageTimelines::default(),
             has_discarded_choices: false,
             is_blocked_by_renumbering: false,
+            is_side_refused: false,
             renumbers_inserts: true,
             oldest_live_version: SchemaVersion(0),
             default_branch_version: OnceCell::new(),
@@ -159,7 +163,7 @@ impl<'a> Merging<'a> {
     }
 
     /// Continues the stopped merge, and returns the conflicts that it lists. The resolution of its commits
-    /// outlasts later writes and commits, but those of the uncommitted changes do not.
+    /// outlasts later writes and commits other than reverts, but those of the uncommitted changes do not.
     fn resume(
         update: &'a mut Update,
         connections: &'a ConnectionCache,
@@ -172,7 +176,8 @@ impl<'a> Merging<'a> {
         let (head, nodes) = (update.get_head(), update.stores.get_nodes());
         let has_commits = head.get_tip() == stopped.head_tip
             || (head.get_tip().index > stopped.head_tip.index
-                && head.contains_entry(nodes, &stopped.head_tip).unwrap_or(false));
+                && head.contains_entry(nodes, &stopped.head_tip).unwrap_or(false)
+                && !has_later_amendment(head, nodes, stopped.head_tip.index)?);
         let kept_count = if is_current { STAGE_COUNT } else { has_commits.into() };
         let mut merging = Self::new(update, connections, stopped.source);
         merging.drafts[..kept_count].clone_from_slice(&stopped.drafts[..kept_count]);
@@ -214,7 +219,16 @@ impl<'a> Merging<'a> {
             }
         };
         if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Conflict) {
-            self.record_stop(stop)?;
+            // The earlier rounds of a refused side must not outlast it.
+            if std::mem::take(&mut self.is_side_refused) && !is_first {
+                self.drafts.clone_from(&self.resumed_drafts);
+                match self.attempt_merge()? {
+                    Attempt::Stopped(first_stop) => self.record_stop(&first_stop)?,
+                    merged => return Ok((merged, 0)),
+                }
+            } else {
+                self.record_stop(stop)?;
+            }
         }
         result.map(|count| (attempt, count))
     }
@@ -240,6 +254,17 @@ impl<'a> Merging<'a> {
         self.update.state.stopped_merge = Some((object, pins));
         Ok(())
     }
+}
+
+/// Returns whether a commit of `head` after the entry `index` amends a write. An earlier choice would
+/// override that amendment, because the resolving commit descends from it.
+fn has_later_amendment(head: &Branch, nodes: &NodeStore, index: u64) -> Result<bool> {
+    for entry in head.read_entries(nodes, index + 1..=head.get_tip().index, Direction::Forward)? {
+        if entry?.commits.iter().any(|it| !it.commit.amendments.is_empty()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Implements [`crate::Repository::merge`].

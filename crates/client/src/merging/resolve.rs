@@ -8,6 +8,7 @@ use anabranch_table::RowId;
 
 use super::attempt::Attempt;
 use super::report::ListedConflicts;
+use super::statements::check_earlier_statements;
 use super::stop::Stop;
 use super::{Merging, Side, WriteListing};
 use crate::announcement::finish_merge;
@@ -46,12 +47,8 @@ pub(crate) fn resolve_conflicts(
     merging.lists_all_conflicts = table.is_none();
     let (listed, renumbers_inserts) = (ListedConflicts::new(&reports), merging.renumbers_inserts);
     let selection = Selection { side, listed, table, keys, renumbers_inserts };
-    let result = merging.resolve_selection(&selection);
-    if result.as_ref().is_err_and(|error| error.get_code() != ErrorCode::Conflict) {
-        return result;
-    }
-    finish_merge(update, &work_versions)?;
-    result
+    let report = merging.resolve_selection(&selection)?;
+    finish_merge(update, &work_versions).map(|()| report)
 }
 
 /// Implements [`crate::Repository::resolve_with_sql`].
@@ -105,8 +102,8 @@ impl Selection<'_> {
 }
 
 impl Merging<'_> {
-    /// Decides the conflicts of `selection` until none of them is left. An error with the code
-    /// `conflict` leaves a stopped merge to save.
+    /// Decides the conflicts of `selection` until none of them is left. After an error, the clone must
+    /// not be saved, because the drafts have the choices of the earlier rounds.
     fn resolve_selection(&mut self, selection: &Selection) -> Result<ResolveReport> {
         let (mut resolved_count, mut first_round) = (0, None::<Vec<Conflict>>);
         loop {
@@ -118,9 +115,6 @@ impl Merging<'_> {
                     (Some(_), None) => merging.choose_rows(stop, selection),
                     (Some(_), Some(first)) => merging.choose_again(stop, first, selection.side),
                 };
-                if chosen.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Conflict) {
-                    merging.record_stop(stop)?;
-                }
                 chosen.map(|chosen| (attempt, chosen))
             })?;
             if chosen.is_empty() {
@@ -204,6 +198,10 @@ impl Merging<'_> {
                 (report.commit, report.writes) = (merged.commit, merged.writes.clone())
             }
             Attempt::Stopped(stop) => {
+                if self.drafts[stop.stage].has_statements() {
+                    let merge = stop.to_merge(self.update.get_history());
+                    check_earlier_statements(&merge, &stop.conflicts)?;
+                }
                 self.record_stop(stop)?;
                 report.remaining_count = stop.conflicts.len();
             }

@@ -5,6 +5,7 @@
 
 mod cascades;
 mod decisions;
+mod identities;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,14 +13,16 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{
-    Assignment, Branch, Changeset, Conflict, ConflictKind, History, HistoryError, MergeRequest,
-    RowDelta, TableWrites, WriteKind,
+    Assignment, Branch, Changeset, Commit, Conflict, ConflictKind, History, HistoryError,
+    MergeRequest, RowDelta, TableWrites, WriteKind,
 };
 use anabranch_sql::{Engine, ResultSet, SqlError, StatementKind, Transaction, parse_statements};
 use anabranch_table::{MergeRule, Row, RowChange, RowId, Snapshot, TableSchema, Value};
 use itertools::{Itertools, izip};
 
 use self::decisions::{Decision, StatementRuns};
+use self::identities::IdentityCheck;
+pub(super) use self::identities::check_earlier_statements;
 use super::draft::{Draft, DraftMerge};
 use super::stop::Stop;
 use super::{Merging, Side};
@@ -74,13 +77,27 @@ impl Merging<'_> {
         }
         let (mut draft, draft_merge) =
             (self.drafts[stop.stage].clone(), stop.to_draft_merge(self.update));
-        let branch = match choices.is_empty() {
-            true => stop.conflicted.clone(),
+        runs.check_newer_writes(&changes, &assigned_cells)?;
+        let (branch, commits) = match choices.is_empty() {
+            true => (stop.conflicted.clone(), stop.commits.clone()),
             false => apply_choices(&mut draft, &draft_merge, &runs, &choices, &changes)?,
         };
+        let written_rows = changes.keys().chain(assigned_cells.keys()).cloned().collect();
+        let (changesets, edited) = record_writes(&runs, &branch, changes, assigned_cells)?;
+        let request = MergeRequest { commits: &commits, ..merge.request };
+        let check = IdentityCheck {
+            runs: &runs,
+            conflicts: &stop.conflicts,
+            merge: &ConflictedMerge { request, merged: &branch, ..merge },
+            resolutions: [&self.drafts[stop.stage].resolution, &draft.resolution],
+            chosen: &history.get_head_at(&branch, version)?,
+            edited: &edited,
+            changesets: &changesets,
+        };
+        check.run(written_rows)?;
         // The difference that corrects a sum is wrong if another resolution discards an increment.
         draft.resolution.confirm_both_sides(&merge, &corrected_counters)?;
-        for changeset in record_writes(&runs, &branch, changes, assigned_cells)? {
+        for changeset in changesets {
             draft.add_writes(&draft_merge, changeset)?;
         }
         draft.record_decisions(decided.iter().copied(), None);
@@ -118,15 +135,15 @@ impl Merging<'_> {
     }
 }
 
-/// Makes `choices`, and discards the losers' later writes to their rows. Returns the merged rows, and fails
-/// if the choices replace or remove another row of `changes`, which the statements have then not seen.
+/// Makes `choices`, and discards the losers' later writes to their rows. Returns the merged rows and their commits,
+/// and fails if the choices replace or remove another row of `changes`, which the statements have then not seen.
 fn apply_choices(
     draft: &mut Draft,
     draft_merge: &DraftMerge,
     runs: &StatementRuns,
     choices: &[(Side, Conflict)],
     changes: &BTreeMap<RowId, RowChange>,
-) -> Result<Branch> {
+) -> Result<(Branch, Vec<Commit>)> {
     let (merge, (_, first)) = (runs.merge, &choices[0]);
     let winners = BTreeMap::from_iter(choices.iter().map(|(side, conflict)| {
         let index =
@@ -136,7 +153,7 @@ fn apply_choices(
     let request = MergeRequest { lists_all_conflicts: true, ..draft_merge.request };
     let draft_merge = DraftMerge { request, ..*draft_merge };
     choose_sides(draft, merge, choices)?;
-    let branch = loop {
+    let (branch, commits) = loop {
         let own_commit = draft_merge.create_own_commit(draft)?;
         let resolving_commit = Some(own_commit.id());
         let commits = &[request.commits, &draft.parts, &[own_commit]].concat();
@@ -155,7 +172,7 @@ fn apply_choices(
             }
         }
         if dependents.is_empty() {
-            break merged;
+            break (merged, commits.clone());
         }
         let request = MergeRequest { commits, ..merge.request };
         let next = ConflictedMerge { request, resolving_commit, merged: &merged, ..*merge };
@@ -177,7 +194,7 @@ fn apply_choices(
             return Err(require_side(first));
         }
     }
-    Ok(branch)
+    Ok((branch, commits))
 }
 
 /// Makes each side of `choices` win its conflict. If a side cannot win, the other one does, and the
@@ -212,17 +229,17 @@ fn require_side(conflict: &Conflict) -> Error {
 
 /// Returns the writes that give the rows of `branch` the results of the statements. `branch` differs
 /// from the rows on which they ran if they have chosen a side. `assigned_cells` are written even if they
-/// keep their values.
+/// keep their values. The second result has the rows after those writes.
 fn record_writes(
     runs: &StatementRuns,
     branch: &Branch,
     mut changes: BTreeMap<RowId, RowChange>,
     mut assigned_cells: BTreeMap<RowId, Vec<usize>>,
-) -> Result<Vec<Changeset>> {
+) -> Result<(Vec<Changeset>, Snapshot)> {
     let (history, StatementRuns { start, result, .. }) = (runs.merge.history, runs);
     let (nodes, version) = (history.get_nodes(), start.schema.version);
     let (mut edited, mut edits) = (history.get_head_at(branch, version)?, Vec::new());
-    let mut assignments = BTreeMap::new();
+    let (mut assignments, mut restored_edits) = (BTreeMap::new(), Vec::new());
     for row in assigned_cells.keys() {
         let before = start.get_row(nodes, row.table, &row.key)?;
         let change = RowChange { key: row.key.clone(), after: before.clone(), before };
@@ -259,6 +276,8 @@ fn record_writes(
                 );
             }
             if is_restored {
+                let (before, after) = (Some(current.clone()), Some(after.clone()));
+                restored_edits.push((row.table, [RowChange { key, before, after }]));
                 continue;
             }
         }
@@ -283,7 +302,11 @@ fn record_writes(
         return Err(Error::refuse_with_hint(ErrorCode::Limit, message, hint));
     }
     changeset.iter_mut().for_each(mark_resolving_writes);
-    Ok([assigned].into_iter().chain(changeset).filter(|it| !it.tables.is_empty()).collect())
+    for edit in restored_edits {
+        edited.apply_changes(nodes, &[edit])?;
+    }
+    let changesets = [assigned].into_iter().chain(changeset).filter(|it| !it.tables.is_empty());
+    Ok((changesets.collect(), edited))
 }
 
 /// Turns `after`, which statements made of `before`, into what they make of `current`. A cell that they

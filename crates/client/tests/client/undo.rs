@@ -549,7 +549,13 @@ fn abort_of_an_unrelated_migration_changes_no_row_after_a_resolution() {
         newer_writes.iter().for_each(|sql| write(sql));
         let last_id = clone.read_log(None).unwrap().next().unwrap().unwrap().id;
         if clone.pull(None, ConflictPolicy::Stop).is_err() && resolution.contains(' ') {
-            clone.resolve_with_sql(resolution).unwrap();
+            let mut statements = resolution.to_owned();
+            // The newer write of 7 would override an assignment of 5.
+            if newer_writes[0].contains("peak = 7") && resolution.contains("peak = 5") {
+                assert_fails(clone.resolve_with_sql(resolution), ErrorCode::Usage);
+                statements = resolution.replace("peak = 5, ", "");
+            }
+            clone.resolve_with_sql(&statements).unwrap();
         }
         let side = if resolution == "theirs" { Side::Theirs } else { Side::Ours };
         while !clone.list_conflicts().unwrap().is_empty() {

@@ -21,6 +21,7 @@ mod revert;
 mod rounds;
 mod separation;
 mod sides;
+mod statements;
 mod superseded;
 mod trials;
 
@@ -38,6 +39,7 @@ use self::restore::{Restore, list_amendments};
 pub use self::rounds::{ResolveOptions, ResolvedMerge};
 pub use self::separation::SeparationOptions;
 use self::sides::Sides;
+pub use self::statements::ExpectedParent;
 use crate::{
     Branch, CommitContent, CommitId, Conflict, Conflicted, History, MergeRequest, Result, Timeline,
     WriteId, WriteTarget,

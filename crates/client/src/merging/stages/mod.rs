@@ -13,6 +13,7 @@ use std::collections::HashSet;
 use std::rc::Rc;
 
 use anabranch_base::ErrorCode;
+use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{
     Branch, Commit, CommitKind, Conflict, EntryReference, History, LogTimeline, MergeRequest,
     Parent, Upgrade,
@@ -25,6 +26,7 @@ use self::push_parts::distribute_resolution;
 use self::remote::merge_into_mirror;
 use self::uncommitted::merge_uncommitted;
 use super::draft::{Draft, DraftMerge};
+use super::statements::check_earlier_statements;
 use super::stop::Stop;
 use super::{MergeReport, MergeSource, Side, WriteListing};
 use crate::commit_factory::CommitFactory;
@@ -197,6 +199,22 @@ impl StageMerger<'_> {
                 incoming_side: stage.incoming.0,
                 incoming_branch: stage.incoming.1.clone(),
             })));
+        }
+        if draft.has_statements() {
+            let conflicted = ConflictedMerge {
+                history,
+                branch: stage.start,
+                timeline: &*timeline,
+                request: MergeRequest { commits: &commits, ..merge.request },
+                resolving_commit: own_commit.as_ref().map(Commit::id),
+                parts: &Vec::from_iter(parts.iter().map(Commit::id)),
+                oldest_live_version: stage.start.get_first_live_version(),
+                merged: &branch,
+                incoming_side: stage.incoming.0,
+                incoming_branch: Some(stage.incoming.1),
+                pulled_position: 0,
+            };
+            check_earlier_statements(&conflicted, &[])?;
         }
         if has_resolution
             && stage.kind == CommitKind::Regular

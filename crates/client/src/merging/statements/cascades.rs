@@ -82,7 +82,7 @@ impl StatementRuns<'_> {
     }
 }
 
-fn select_values(
+pub(super) fn select_values(
     table: &TableSchema,
     columns: &[ColumnId],
     row: Option<Row>,

@@ -9,7 +9,7 @@ use anabranch_base::ErrorCode;
 use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{Conflict, ConflictKind, Side, WriteTarget};
 use anabranch_sql::{RowSource, Transaction};
-use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableSchema};
+use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableId, TableSchema};
 use itertools::{Itertools, izip};
 
 use super::require_side;
@@ -36,6 +36,8 @@ pub(super) struct StatementRuns<'a> {
     pub moved_rows: BTreeMap<RowId, RowId>,
     /// The parent and the child of each foreign key action in `result`, by their keys in `start`.
     pub actions: Vec<(RowId, RowId)>,
+    /// The parent's table and the child of each of `actions`.
+    pub action_children: BTreeSet<(TableId, RowId)>,
     other: Snapshot,
     /// `None` if the statements fail on `other`.
     other_result: Option<Snapshot>,
@@ -72,9 +74,10 @@ impl<'a> StatementRuns<'a> {
         }
         let actions =
             operations.list_links(nodes).map_ok(|[cause, action]| (cause.row, action.row));
-        let actions = actions.try_collect()?;
+        let actions: Vec<_> = actions.try_collect()?;
+        let action_children = actions.iter().map(|it| (it.0.table, it.1.clone())).collect();
         let other_result = run_statements(&other).ok().map(|it| it.snapshot);
-        Ok(Self { merge, start, result, moved_rows, actions, other, other_result })
+        Ok(Self { merge, start, result, moved_rows, actions, action_children, other, other_result })
     }
 
     /// Returns the rows that the statements have changed.

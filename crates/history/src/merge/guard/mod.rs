@@ -13,6 +13,7 @@ mod older_keys;
 mod older_versions;
 mod path;
 mod possible_sources;
+mod queries;
 mod references;
 mod retired_sources;
 mod source_changes;

@@ -1,13 +1,73 @@
 //! Decides whether the authors of one reference meant the row that it leads to.
 
+use std::collections::BTreeMap;
+
 use anabranch_table::Key;
 use itertools::Itertools;
 
-use super::{Reference, ReferenceCheck};
+use super::{Reference, ReferenceCheck, TableChanges, select_values};
+use crate::history::get_table;
 use crate::merge::cell::{ColumnReference, DecodedWrite};
+use crate::merge::consequence::is_same_key;
+use crate::merge::guard::affected_keys::AffectedKeys;
 use crate::merge::guard::path::{Cells, PathReader, PathWrite, View};
+use crate::merge::guard::retired_sources::RetiredSources;
+use crate::merge::write_check::WriteCheck;
+use crate::resolve::ExpectedParent;
 use crate::stamp::{Stamp, find_heads};
 use crate::{Result, WriteTarget};
+
+impl WriteCheck<'_> {
+    /// Implements [`crate::resolve::ConflictedMerge::find_unproved_reference`].
+    pub fn find_unproved_reference<'r>(
+        &self,
+        references: &'r [ExpectedParent],
+    ) -> Result<Option<&'r ExpectedParent>> {
+        let (rows, schema) = (self.rows, &self.head.schema);
+        let keys = AffectedKeys { rows, migrated: None, unchecked_rows: None };
+        let (first_position, retired_sources) =
+            (self.find_window(keys)?.0, &RetiredSources::default());
+        for expected @ ExpectedParent { child, foreign_key_index, parent } in references {
+            let (children, parents) =
+                (get_table(schema, child.table)?, get_table(schema, parent.table)?);
+            let foreign_key = &children.foreign_keys[*foreign_key_index];
+            let cells = self.head.get_row(rows.reader.nodes, child.table, &child.key)?;
+            let values = cells.and_then(|it| select_values(children, &it, &foreign_key.columns));
+            let Some(values) = values else { continue };
+            // The filters apply only to a parent whose key is the referring value.
+            let has_key = is_same_key(&foreign_key.parent_columns, &parents.primary_key)
+                && self.head.find_keys(
+                    rows.reader.nodes,
+                    parents,
+                    &foreign_key.parent_columns,
+                    &values,
+                    1,
+                )? == [parent.key.clone()];
+            let changes = TableChanges { has_deletes: true, has_key_changes_or_amendments: true };
+            let check = ReferenceCheck {
+                check: self,
+                keys,
+                paths: PathReader { rows, retired_sources, first_position },
+                child: children,
+                parent: parents,
+                foreign_key,
+                foreign_key_index: *foreign_key_index,
+                table_changes: has_key.then_some(changes),
+                conflicts: BTreeMap::new(),
+                max_conflict_count: 1,
+            };
+            let reference = Reference {
+                child: check.create_cells(child.table, &child.key, &foreign_key.columns),
+                parent: check.create_cells(parent.table, &parent.key, &foreign_key.parent_columns),
+                values,
+            };
+            if check.find_causes(&reference)?.is_some() {
+                return Ok(Some(expected));
+            }
+        }
+        Ok(None)
+    }
+}
 
 impl ReferenceCheck<'_> {
     /// If an author of `reference` meant another parent, returns [`Conflict::causes`].

@@ -8,7 +8,7 @@ mod preparation;
 
 use std::collections::HashSet;
 
-use anabranch_base::encode;
+use anabranch_base::{ErrorCode, encode};
 use anabranch_table::RowId;
 use itertools::Itertools;
 
@@ -286,8 +286,16 @@ impl History {
             match history.resolve_plain_conflicts(branch, index, request, conflicted, policy) {
                 Ok(Some(merged)) => return Ok(MergeOutcome::Merged(merged)),
                 Err(error @ HistoryError::ExpensiveCheck) => return Err(error),
-                // The clone resolves the conflicts, and reports the error if it has the same one.
-                Ok(None) | Err(_) => {}
+                // The caller discards a merge that has exceeded its budget.
+                Err(error) if error.get_code() == ErrorCode::Cancelled => return Err(error),
+                // In the other cases the conflicts are a valid answer, and the clone resolves them.
+                Err(error) => {
+                    tracing::warn!(%error, code = %error.get_code(), "cannot resolve the conflicts of a push");
+                }
+                Ok(None) => {
+                    let (count, first) = (conflicted.conflicts.len(), &conflicted.conflicts[0]);
+                    tracing::debug!(count, kind = ?first.kind, "left the conflicts of a push to its clone");
+                }
             }
         }
         if let (MergeOutcome::Merged(_), Some((claim, commits))) = (&outcome, commits.split_last())

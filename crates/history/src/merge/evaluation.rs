@@ -223,19 +223,22 @@ impl RowEvaluation<'_> {
         Ok(rewound.find_row(reader.nodes, self.table, key)?.map(|row| Start { position, row }))
     }
 
-    /// Returns whether `write` is a retracted update of a cell that one of the `incoming` updates sets. That
-    /// one supersedes what `write` had hidden, apart from the writes that it has not seen.
+    /// Returns whether `write` is an update of a cell that one of the `incoming` updates sets. That one
+    /// supersedes what a retracted `write` had hidden, apart from the writes that it has not seen. It
+    /// supersedes a restored `write` if it descends from it.
     fn is_replaced(&self, write: &AmendedWrite, incoming: &KeyHistory) -> bool {
         let column = write.get_target_column().and_then(|id| self.table.get_column(id));
         let Some(column) = column.filter(|it| it.merge_rule != Some(MergeRule::Sum)) else {
             return false;
         };
+        let is_retracted = write.get_status() == WriteStatus::Retracted;
         self.current.is_some()
-            && write.get_status() == WriteStatus::Retracted
             && incoming.list_key_writes().next().is_none()
-            && incoming
-                .list_cell_writes()
-                .any(|it| it.column == Some(column.id) && it.is_effective())
+            && incoming.list_cell_writes().any(|it| {
+                it.column == Some(column.id)
+                    && it.is_effective()
+                    && (is_retracted || it.get_stamp().descends_from(&write.target))
+            })
     }
 
     /// If all `changed` writes are increments of the current row, returns it with their new status.

@@ -13,7 +13,7 @@ use super::constraints::{find_change_conflicts, find_difference_conflicts};
 use super::pool::{drop_in_background, run_both};
 use super::rebase::RebasedRows;
 use super::row::RowMerger;
-use super::window::{BulkWrites, Window, scan_long_window};
+use super::window::{BulkWrites, Window, scan_long_window, scan_selected_tables};
 use super::{OrConflicts, PARALLEL_ROW_COUNT};
 use crate::base_view::BaseView;
 use crate::changeset::{edit_rows, read_row};
@@ -25,6 +25,9 @@ use crate::{Conflict, Entry, Result, RowDelta, TableWrites};
 
 /// The head changes of one version, as an entry records them.
 type HeadEffects = BTreeMap<TableId, TreeEffect<Option<RowDelta>>>;
+
+/// The head of an earlier merge of the same commits, and the rows that were written since.
+pub(super) type PreparedHead<'a> = (Snapshot, &'a [RowId]);
 
 struct KnownEffects<'a> {
     /// For each table whose changed rows are all known.
@@ -42,6 +45,8 @@ struct TableWork {
     differences: Vec<(LayeredTree, LayeredTree)>,
     /// A tree that is already the result for every row that is not evaluated.
     adopted_rows: Option<LayeredTree>,
+    /// Whether the rows of `keys` may be too large to hold at once.
+    has_bulk_base: bool,
 }
 
 impl TableWork {
@@ -50,6 +55,10 @@ impl TableWork {
     }
 
     fn is_streamed(&self) -> bool {
+        self.has_bulk_base || self.has_unlisted_keys()
+    }
+
+    fn has_unlisted_keys(&self) -> bool {
         !self.differences.is_empty() || self.adopted_rows.is_some()
     }
 }
@@ -65,17 +74,18 @@ pub(super) struct HeadMerger<'a> {
 
 impl HeadMerger<'_> {
     /// Returns the new head and its effects, and replaces this version's rows in `rebased` by the
-    /// rows that were evaluated. `prepared_head` is the result for every row not in `rebased`.
+    /// rows that were evaluated.
     pub fn merge(
         &self,
         rebased: &mut RebasedRows,
-        prepared_head: Option<Snapshot>,
+        prepared: Option<PreparedHead>,
     ) -> Result<(Snapshot, OrConflicts<HeadEffects>)> {
         let RowMerger { history, branch, version, .. } = self.rows;
         let nodes = history.get_nodes();
         let current = history.get_head_at(branch, version)?;
+        let (prepared_head, written_rows) = prepared.unzip();
         let is_prepared = prepared_head.is_some();
-        let mut work = self.plan_work(&current, rebased, is_prepared)?;
+        let mut work = self.plan_work(&current, rebased, written_rows)?;
         for TableWork { keys, .. } in work.values_mut() {
             // Among equal keys a rebased one is first, and the first is kept.
             keys.sort_unstable_by(|left, right| (&left.0, right.1).cmp(&(&right.0, left.1)));
@@ -154,7 +164,7 @@ impl HeadMerger<'_> {
             return Ok((head, Err(conflicts)));
         }
 
-        rebased.is_unbounded |= !streamed.is_empty();
+        rebased.is_unbounded |= work.values().any(TableWork::has_unlisted_keys);
         if version < branch.get_version() {
             let keys = work.into_iter().flat_map(|(table, work)| {
                 work.keys.into_iter().map(move |(key, _)| RowId { table, key })
@@ -170,7 +180,7 @@ impl HeadMerger<'_> {
         &self,
         current: &Snapshot,
         rebased: &mut RebasedRows,
-        is_prepared: bool,
+        written_rows: Option<&[RowId]>,
     ) -> Result<BTreeMap<TableId, TableWork>> {
         let RowMerger { history, branch, reader, version, .. } = self.rows;
         let mut work: BTreeMap<TableId, TableWork> = BTreeMap::new();
@@ -180,7 +190,8 @@ impl HeadMerger<'_> {
             }
         };
         add_rows(Vec::from_iter(rebased.take_rows(version)), self.base.is_some());
-        if is_prepared {
+        if let Some(rows) = written_rows {
+            add_rows(rows.to_vec(), false);
             return Ok(work);
         }
         let mut incoming = Window::default();
@@ -190,7 +201,11 @@ impl HeadMerger<'_> {
         let mut differences = Vec::new();
         if rebased.is_unbounded {
             let first_position = branch.get_first_position(version);
-            let (written, key_trees) = scan_long_window(history, reader, version, first_position)?;
+            let commits = self.entry.commits.iter().map(|accepted| &accepted.commit);
+            let related = history.list_related_tables(branch, commits)?;
+            let is_related = |table| related.contains(&table);
+            let (written, key_trees) =
+                scan_selected_tables(history, reader, version, first_position, is_related)?;
             add_rows(written.rows, true);
             for (table, keys) in key_trees {
                 work.entry(table).or_default().add_difference(Tree::default(), keys);
@@ -226,7 +241,11 @@ impl HeadMerger<'_> {
         }
         for (table, effect) in self.base.iter().flat_map(|base| &base.tables) {
             if let TreeEffect::Replace { before, after } = effect {
-                work.entry(*table).or_default().add_difference(before.clone(), after.clone());
+                let work = work.entry(*table).or_default();
+                work.has_bulk_base = true;
+                if rebased.is_unbounded {
+                    work.add_difference(before.clone(), after.clone());
+                }
             }
         }
         Ok(work)

@@ -40,6 +40,7 @@ mod writes;
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan};
 use anabranch_table::{RowId, SchemaVersion, Snapshot, TableId};
@@ -52,9 +53,9 @@ use self::consequence::{ConsequenceCheck, RedirectFinder, RedirectedRows, limit_
 pub(crate) use self::counter::add_difference;
 use self::guard::AffectedKeys;
 pub(crate) use self::guard::{Instance, KeyHistory, TargetHistory};
-use self::head::HeadMerger;
+use self::head::{HeadMerger, PreparedHead};
 pub use self::pool::run_both;
-use self::rebase::{RebasedRows, Rebaser};
+use self::rebase::{RebaseSummary, RebasedRows, Rebaser};
 pub(crate) use self::recovery::LostAncestors;
 use self::retired_writes::restore_conflicting_cells;
 use self::rewound::RewoundRows;
@@ -160,6 +161,8 @@ pub struct Merged {
     pub staged_run: Option<MigrationRun>,
     /// The timeline records of `entry`.
     pub(crate) records: Layer,
+    /// Present if the entry changes the base of the newest version.
+    rebase: Option<Arc<RebaseSummary>>,
 }
 
 /// The conflicts of the oldest version that has any.
@@ -266,13 +269,14 @@ impl History {
             entry: &entry,
             output,
             related,
+            rebase: prepared.and_then(|prepared| prepared.rebase.clone()),
             rewinds_amended_rows: !timeline.is_complete() && self.remote_timeline.is_none(),
         };
         let merged = match merger.merge_entry(prepared)? {
             Ok(effects) => merger.propagate_staged()?.map(|run| (effects, run)),
             Err(conflicts) => Err(conflicts),
         };
-        let Merger { output: mut branch, .. } = merger;
+        let Merger { output: mut branch, rebase, .. } = merger;
         match merged {
             Ok((effects, staged_run)) => {
                 entry.effects = effects;
@@ -281,7 +285,8 @@ impl History {
                 let mut records = RecordBlock::default();
                 list_effect_records(&entry, &mut records);
                 let records = reader.incoming.merge(&Layer::new(records, entry.get_end_position()));
-                Ok(MergeOutcome::Merged(Box::new(Merged { branch, entry, staged_run, records })))
+                let merged = Merged { branch, entry, staged_run, records, rebase };
+                Ok(MergeOutcome::Merged(Box::new(merged)))
             }
             Err(mut conflicts) => {
                 conflicts.truncate(request.get_max_conflict_count());
@@ -362,6 +367,7 @@ struct Merger<'a> {
     output: Branch,
     /// Present if the prepared merge already has the current rows of all other tables.
     related: Option<BTreeSet<TableId>>,
+    rebase: Option<Arc<RebaseSummary>>,
     /// Whether amended rows start from [`RewoundRows`] instead of from their first write.
     rewinds_amended_rows: bool,
 }
@@ -422,6 +428,10 @@ impl Merger<'_> {
                 }
                 None => Ok(None),
             };
+            if version > oldest && version == self.output.get_version() {
+                let summary = RebaseSummary::new(&mut rebased, version, self.entry.first_position);
+                self.rebase = Some(Arc::new(summary));
+            }
             let effect = match base {
                 Ok(base) => self.merge_head(version, base, &mut rebased, None)?,
                 Err(conflicts) => Err(conflicts),
@@ -465,25 +475,30 @@ impl Merger<'_> {
         self.output.lineage.clone_from(&prepared.branch.lineage);
         self.output.get_state_mut(version)?.head = current_head;
 
-        let mut rebased = RebasedRows::default();
         let mut written = window::scan_window(self.reader, version, prepared.entry.first_position)?;
         written.rows.retain(|row| self.related.as_ref().is_none_or(|it| it.contains(&row.table)));
-        rebased.set_rows(version, written.rows.iter().cloned().collect());
-        let effect =
-            self.merge_head(version, base, &mut rebased, Some((prepared_head, &written.rows)))?;
+        let (mut rebased, mut unchecked_rows) = (RebasedRows::default(), written.rows.clone());
+        if let Some(summary) = self.rebase.as_ref().filter(|_| !written.rows.is_empty()) {
+            let related = self.history.list_related_tables(&self.output, self.request.commits)?;
+            unchecked_rows.retain(|row| related.contains(&row.table));
+            rebased = summary.select_rows(self.reader, &unchecked_rows)?;
+        }
+        let prepared = ((prepared_head, &written.rows[..]), &unchecked_rows[..]);
+        let effect = self.merge_head(version, base, &mut rebased, Some(prepared))?;
         Ok(effect.map(|mut effect| {
             effect.observers.extend(observers);
             effects.into_iter().chain([effect]).collect()
         }))
     }
 
-    /// `prepared` has the head of an earlier merge of the same commits, and the rows written since.
+    /// `prepared` has the head of an earlier merge of the same commits with the rows written since, and
+    /// those of them that can meet the commits.
     fn merge_head(
         &mut self,
         version: SchemaVersion,
         mut base: Option<BaseEffect>,
         rebased: &mut RebasedRows,
-        prepared: Option<(Snapshot, &[RowId])>,
+        prepared: Option<(PreparedHead, &[RowId])>,
     ) -> Result<OrConflicts<VersionEffect>> {
         let (prepared_head, unchecked_rows) = prepared.unzip();
         let observers = Mutex::default();

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_table::{Key, RowId, SchemaVersion};
-use anabranch_tree::Tree;
+use anabranch_tree::{Difference, Tree};
+use bytes::Bytes;
 
 use super::OrConflicts;
 use crate::branch::{VersionState, collect_rows_trees};
@@ -14,19 +15,56 @@ use crate::timeline::TimelineReader;
 use crate::{Branch, History, Result, RowDelta};
 
 /// Relocations list at most this many times the rows of the largest write that is not a bulk write,
-/// apart from one target for each source.
+/// apart from one target for each source. So do the changed rows that a merge traces.
 const RELOCATION_FACTOR: usize = 10;
 
 /// The rows that must be evaluated again because of what happened at older versions.
 ///
 /// A row whose base value is unchanged can be among them: the writes that its cells inherit, or
 /// the place of its origin, may have changed.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct RebasedRows {
     /// For a merged version, every row that was evaluated. For a later one, the rows to evaluate.
     rows: BTreeMap<SchemaVersion, BTreeSet<RowId>>,
-    /// An older version changed too many rows to list, so every written row is evaluated.
+    /// An older version changed too many rows to list, so every written row of a related table is evaluated.
     pub is_unbounded: bool,
+    /// The entry has the change of a base or a lineage as two trees, and lists no relocations from there on.
+    has_bulk_effect: bool,
+    /// The rows whose targets in a version have changed, each with that version.
+    moved_sources: Vec<(SchemaVersion, RowId)>,
+}
+
+/// What a merge has rebased at the newest version. With it, a later merge of the same commits tells which
+/// of the rows that were written in between are rebased too.
+#[derive(Debug)]
+pub(super) struct RebaseSummary {
+    version: SchemaVersion,
+    rebased: RebasedRows,
+    /// The merge had the commits below this position.
+    end_position: u64,
+}
+
+impl RebaseSummary {
+    pub fn new(rebased: &mut RebasedRows, version: SchemaVersion, end_position: u64) -> Self {
+        let moved_sources = std::mem::take(&mut rebased.moved_sources);
+        let rebased = RebasedRows { moved_sources, ..rebased.select_version(version) };
+        Self { version, rebased, end_position }
+    }
+
+    /// Returns those of `written` that a merge into the branch of `reader` rebases. They must be rows of
+    /// related tables.
+    pub fn select_rows(&self, reader: &TimelineReader, written: &[RowId]) -> Result<RebasedRows> {
+        let Self { version, ref rebased, end_position } = *self;
+        let listed = rebased.rows.get(&version);
+        let (mut rows, others): (BTreeSet<_>, BTreeSet<_>) = (written.iter().cloned())
+            .partition(|row| rebased.is_unbounded || listed.is_some_and(|it| it.contains(row)));
+        for (source_version, source) in rebased.moved_sources.iter().filter(|_| !others.is_empty())
+        {
+            let observers = reader.list_observers(*source_version, source, end_position)?;
+            rows.extend(observers.into_iter().map(|it| it.1).filter(|row| others.contains(row)));
+        }
+        Ok(RebasedRows { rows: [(version, rows)].into(), ..RebasedRows::default() })
+    }
 }
 
 impl RebasedRows {
@@ -42,7 +80,11 @@ impl RebasedRows {
     pub fn select_version(&self, version: SchemaVersion) -> Self {
         let rows =
             self.rows.get_key_value(&version).map(|(&version, rows)| (version, rows.clone()));
-        Self { rows: rows.into_iter().collect(), is_unbounded: self.is_unbounded }
+        Self {
+            rows: rows.into_iter().collect(),
+            is_unbounded: self.is_unbounded,
+            ..Self::default()
+        }
     }
 
     pub fn list_rows(&self) -> impl Iterator<Item = &RowId> {
@@ -124,11 +166,15 @@ impl Rebaser<'_> {
                 effect.lineage.insert(*step, self.compute_lineage_effect(before, after)?);
             }
         }
-        rebased.is_unbounded |=
-            effect.lineage.values().any(|effect| matches!(effect, TreeEffect::Replace { .. }));
+        for effect in effect.lineage.values() {
+            if let TreeEffect::Replace { before, after } = effect {
+                self.list_bulk_keys(before, after, 0, rebased)?;
+            }
+        }
         if !rebased.is_unbounded {
-            effect.relocations = self.trace_rows(&plan, old_run, &run, &changed_rows, rebased)?;
-            rebased.is_unbounded = effect.relocations.is_none();
+            let relocations = self.trace_rows(&plan, old_run, &run, &changed_rows, rebased)?;
+            rebased.is_unbounded = relocations.is_none();
+            effect.relocations = relocations.filter(|_| !rebased.has_bulk_effect);
         }
         changed_rows.into_iter().for_each(|row| rebased.add_row(version, row));
         Ok(Ok(effect))
@@ -149,11 +195,13 @@ impl Rebaser<'_> {
             }
             rebased.add_row(version, row);
         }
-        effect.relocations = (!rebased.is_unbounded).then_some(relocations);
+        effect.relocations =
+            (!rebased.is_unbounded && !rebased.has_bulk_effect).then_some(relocations);
         Ok(effect)
     }
 
-    /// Returns the effect on the base tables since `old_state`, and the rows that it lists.
+    /// Returns the effect on the base tables since `old_state`, and the changed rows. Those are complete
+    /// unless `rebased` is unbounded.
     fn diff_base(
         &self,
         branch: &Branch,
@@ -177,8 +225,9 @@ impl Rebaser<'_> {
                 &after.clone().into(),
             )?
             else {
+                let keys = self.list_bulk_keys(&before, &after, changed_rows.len(), rebased)?;
+                changed_rows.extend(keys.into_iter().map(|key| RowId { table: table.id, key }));
                 effect.tables.insert(table.id, TreeEffect::Replace { before, after });
-                rebased.is_unbounded = true;
                 continue;
             };
             let mut deltas = Vec::with_capacity(changes.len());
@@ -190,6 +239,30 @@ impl Rebaser<'_> {
             effect.tables.insert(table.id, TreeEffect::Keys(deltas));
         }
         Ok((effect, changed_rows))
+    }
+
+    /// Returns the keys of a difference that the entry does not list. If they are too many to trace beside
+    /// `listed_count` others, this returns none and makes `rebased` unbounded.
+    fn list_bulk_keys(
+        &self,
+        before: &Tree,
+        after: &Tree,
+        listed_count: usize,
+        rebased: &mut RebasedRows,
+    ) -> Result<Vec<Key>> {
+        let max_count = self.history.bulk_row_count.saturating_mul(RELOCATION_FACTOR);
+        let max_count = max_count.saturating_sub(listed_count);
+        rebased.has_bulk_effect = true;
+        rebased.is_unbounded |= before.len().abs_diff(after.len()) > max_count as u64;
+        if rebased.is_unbounded {
+            return Ok(Vec::new());
+        }
+        // A copy does not keep its tree node in memory.
+        let copy_key = |item: Difference| Key(Bytes::copy_from_slice(&item.key));
+        let keys = before.diff(self.reader.nodes, after).map(|item| item.map(copy_key));
+        let keys: Vec<_> = keys.take(max_count.saturating_add(1)).collect::<Result<_, _>>()?;
+        rebased.is_unbounded = keys.len() > max_count;
+        Ok(if rebased.is_unbounded { Vec::new() } else { keys })
     }
 
     fn compute_lineage_effect(&self, before: Tree, after: Tree) -> Result<LineageEffect> {
@@ -261,6 +334,7 @@ impl Rebaser<'_> {
                 rebased.add_row(version, target.clone());
             }
             if old_targets != targets || targets.is_empty() {
+                rebased.moved_sources.push((version, source.clone()));
                 for (version, row) in reader.list_observers(version, &source, first_position)? {
                     rebased.add_row(version, row);
                 }

@@ -28,6 +28,15 @@ pub(super) struct Window {
 
 impl Window {
     pub fn add_entry(&mut self, entry: &Entry, version: SchemaVersion) {
+        self.add_selected_tables(entry, version, |_| true);
+    }
+
+    fn add_selected_tables(
+        &mut self,
+        entry: &Entry,
+        version: SchemaVersion,
+        is_selected: impl Fn(TableId) -> bool,
+    ) {
         for changeset in
             entry.commits.iter().flat_map(|accepted| accepted.commit.list_affected_changesets())
         {
@@ -35,7 +44,7 @@ impl Window {
             if changeset.version != version {
                 continue;
             }
-            for &(table, ref writes) in &changeset.tables {
+            for &(table, ref writes) in changeset.tables.iter().filter(|it| is_selected(it.0)) {
                 match writes {
                     TableWrites::Rows(writes) => self
                         .rows
@@ -68,10 +77,21 @@ pub(super) fn scan_long_window(
     version: SchemaVersion,
     first_position: u64,
 ) -> Result<(Window, BTreeMap<TableId, Tree>)> {
+    scan_selected_tables(history, reader, version, first_position, |_| true)
+}
+
+/// Like [`scan_long_window`], for the tables that `is_selected` accepts.
+pub(super) fn scan_selected_tables(
+    history: &History,
+    reader: &TimelineReader,
+    version: SchemaVersion,
+    first_position: u64,
+    is_selected: impl Fn(TableId) -> bool,
+) -> Result<(Window, BTreeMap<TableId, Tree>)> {
     let (nodes, branch) = (reader.nodes, reader.branch);
     let (mut window, mut key_trees) = (Window::default(), BTreeMap::<TableId, Tree>::new());
     for entry in list_entries(nodes, branch, first_position)? {
-        window.add_entry(&entry?, version);
+        window.add_selected_tables(&entry?, version, &is_selected);
         if window.rows.len() > history.bulk_row_count.saturating_mul(SPILL_FACTOR) {
             let rows = BTreeSet::from_iter(window.rows.drain(..));
             for (table, rows) in &rows.into_iter().chunk_by(|row| row.table) {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use anabranch_table::{Column, RowId, Value};
+use anabranch_table::{Column, RowId, TableSchema, Value};
 use bytes::Bytes;
 use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,10 @@ use crate::{
     Amendment, AmendmentKind, Changeset, CommitId, HistoryError, InsertedChild, Result, RowDelta,
     RowWrite, WriteId, WriteKind, WriteMetadata, WriteTarget,
 };
+
+/// A choice does not restore a discarded update that this many standing ones supersede. Otherwise two
+/// clones that keep overruling each other would each restore all of their earlier updates every time.
+const MAX_RESTORED_CHAIN_LENGTH: usize = 8;
 
 /// The decision on one key or cell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -114,6 +118,16 @@ impl Restore {
         // insert does, because that retraction has moved it to another content key.
         let may_stand = |write| target.column.is_none() || count_sides(write) > 0;
         let stands = |write| history.is_effective(write, remains) && may_stand(write);
+        let mut newest = Vec::new();
+        if self.operation_index.is_none() && is_independent_cell(sides, table, target, &history)? {
+            let standing =
+                history.list_writes().rev().filter(|it| is_merged(&it.stamp) && stands(it));
+            newest.extend(standing.take(MAX_RESTORED_CHAIN_LENGTH));
+        }
+        let stays_discarded = |write: &DecodedWrite| {
+            newest.len() == MAX_RESTORED_CHAIN_LENGTH
+                && newest.iter().all(|it| it.stamp.descends_from(&write.stamp))
+        };
         let (mut writes, mut kept) = (Vec::new(), Vec::new());
         for write in history.list_writes().filter(|write| is_merged(&write.stamp)) {
             let (amended, is_contested) = (history.find_amended(write), count_sides(write) == 1);
@@ -147,6 +161,7 @@ impl Restore {
                     writes.push(RestoredWrite { is_contested, ..retraction })
                 }
                 (true, WriteStatus::Live) => kept.extend(is_contested.then_some(write)),
+                (true, WriteStatus::Retracted) if stays_discarded(write) => {}
                 (true, _) => writes.push(RestoredWrite::new(write, target, AmendmentKind::Restore)),
             }
         }
@@ -441,6 +456,25 @@ impl Resolution {
         }
         Ok(())
     }
+}
+
+/// Returns whether only the newest updates in `history`, which is that of `target`, can matter to a merge.
+/// The earlier ones also matter to a sum, to a removal of the row, to a reference to the cell, and to a
+/// write at a newer version.
+fn is_independent_cell(
+    sides: &Sides,
+    table: &TableSchema,
+    target: &WriteTarget,
+    history: &TargetHistory,
+) -> Result<bool> {
+    let (Some(column), Some(first)) = (target.column, history.list_writes().next()) else {
+        return Ok(false);
+    };
+    let key = sides.read_key(target.version, &target.row)?;
+    Ok(!history.is_sum()
+        && target.version == sides.merge.merged.get_version()
+        && table.indexes.iter().all(|it| !it.is_unique || !it.columns.contains(&column))
+        && key.list_key_writes().all(|it| it.get_stamp().position < first.stamp.position))
 }
 
 /// Returns whether `write` has brought a row to `key`, and its commit has also changed a cell of that row

@@ -12,6 +12,7 @@ mod hostile;
 mod identical_rows;
 mod large;
 mod late_work;
+mod leader_cost;
 mod legacy_writes;
 mod model;
 mod moves;

@@ -1,0 +1,148 @@
+//! A push costs what it touches: not the earlier resolutions of its cell, nor other writes since a switch.
+
+use anabranch_history::{
+    Commit, ConflictKind, MergeOutcome, MergeRequest, Parent, PreparedMerge, Push, Side,
+};
+
+use crate::cost::CountingTimeline;
+use crate::fixture::{Database, describe_commit};
+
+const SCHEMA: &str = "
+    CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, hits INTEGER NOT NULL DEFAULT 0 MERGE SUM);
+    CREATE TABLE counters (id INTEGER PRIMARY KEY, hits INTEGER NOT NULL MERGE SUM)";
+const BACKFILL: &str =
+    "ALTER TABLE issues ADD length INTEGER; UPDATE issues SET length = length(title)";
+const REKEY: &str = "ALTER TABLE issues REKEY id FROM (title)";
+
+fn format_insert(first_id: usize, row_count: usize) -> String {
+    let rows =
+        Vec::from_iter((first_id..first_id + row_count).map(|id| format!("({id}, 't{id}')")));
+    format!("INSERT INTO issues (id, title) VALUES {}", rows.join(", "))
+}
+
+#[track_caller]
+fn assert_equal_rows(left: &Database, right: &Database) {
+    let [left, right] = [left, right].map(|it| it.history.compute_root_hash(&it.branch).unwrap());
+    assert_eq!(left, right);
+}
+
+/// Returns the merged state, and the number of lookups and records that the merge has read.
+fn measure_merge(
+    remote: &Database,
+    commits: &[Commit],
+    prepared: Option<&PreparedMerge>,
+) -> (Database, usize) {
+    let timeline = CountingTimeline::new(remote.build_write_index());
+    let request = MergeRequest { commits, prepared, ..MergeRequest::default() };
+    let outcome = remote.history.merge(&remote.branch, &timeline, request);
+    let Ok(MergeOutcome::Merged(merged)) = outcome else { panic!("{outcome:?}") };
+    let read_count = timeline.lookup_count.into_inner() + timeline.record_count.into_inner();
+    (Database { branch: merged.branch, ..remote.clone() }, read_count)
+}
+
+fn prepare_commit(remote: &Database, commit: &Commit) -> PreparedMerge {
+    let pushes = [Push { commits: vec![commit.clone()], ..Push::default() }];
+    let state = (&remote.branch, &remote.build_write_index());
+    remote.history.prepare_pushes(state, &pushes, None, 0).into_ready().unwrap()
+}
+
+#[test]
+fn clones_that_keep_overruling_each_other_read_and_amend_a_constant_number_of_writes() {
+    for clone_count in [2, 3] {
+        let start = Database::new(SCHEMA).execute(&format_insert(1, 1));
+        let (mut remote, mut clones) = (start.clone(), vec![start.clone(); clone_count]);
+        let mut costs = Vec::new();
+        for index in 0..=120 {
+            let update = format!("UPDATE issues SET title = '{index}'");
+            let commits = [clones[index % clone_count].commit(&update)];
+            let Database { history, branch } = &remote;
+            let parents = vec![Parent::Entry(branch.get_tip()), commits[0].to_parent()];
+            let header = describe_commit(branch, parents, 0);
+            let timeline = CountingTimeline::new(remote.build_write_index());
+            let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
+            let outcome =
+                history.merge_and_resolve(branch, &timeline, request, &header, Side::Ours);
+            let Ok(MergeOutcome::Merged(merged)) = outcome else { panic!("{outcome:?}") };
+            let amendment_count = merged.entry.commits.last().unwrap().commit.amendments.len();
+            costs.push((amendment_count, timeline.record_count.into_inner()));
+            remote.branch = merged.branch;
+            assert_equal_rows(&remote, &start.execute(&update));
+            clones[index % clone_count] = remote.clone();
+            if index == 120 {
+                // A revert of the winner still shows the value that its author had.
+                let revert = Commit::new(remote.describe_revert(&commits[0]).unwrap());
+                let previous = format!("UPDATE issues SET title = '{}'", index - clone_count);
+                assert_equal_rows(&remote.merge(revert), &start.execute(&previous));
+            }
+        }
+        assert_eq!(costs[90], costs[120], "{costs:?}");
+        assert!(costs[120].0 <= 16, "{costs:?}");
+    }
+}
+
+#[test]
+fn catch_up_reads_no_history_of_rows_that_only_others_write() {
+    let increment = "UPDATE counters SET hits = hits + 1; UPDATE issues SET hits = hits + 1 WHERE title <> 't1'";
+    for migration in [BACKFILL, REKEY] {
+        let old = Database::new(SCHEMA).execute(&format_insert(1, 2));
+        let late = [old.commit("UPDATE issues SET hits = 7 WHERE id = 1")];
+        let mut remote = old.migrate(migration).execute("INSERT INTO counters VALUES (1, 0)");
+        let read_counts = [20, 100].map(|update_count| {
+            (0..update_count).for_each(|_| remote = remote.execute(increment));
+            let prepared = prepare_commit(&remote, &late[0]);
+            remote = remote.execute(increment);
+            let (merged, read_count) = measure_merge(&remote, &late, Some(&prepared));
+            assert_equal_rows(
+                &merged,
+                &remote.execute("UPDATE issues SET hits = 7 WHERE title = 't1'"),
+            );
+            read_count
+        });
+        assert_eq!(read_counts[0], read_counts[1], "{migration}");
+    }
+}
+
+#[test]
+fn catch_up_finds_the_conflict_with_a_write_since_the_preparation() {
+    for (migration, kind) in [(BACKFILL, ConflictKind::Cell), (REKEY, ConflictKind::Moved)] {
+        let old = Database::new(SCHEMA).execute(&format_insert(1, 2));
+        let late = [old.commit("UPDATE issues SET title = 'late' WHERE id = 1")];
+        let remote = old.migrate(migration);
+        let prepared = prepare_commit(&remote, &late[0]);
+        let remote = remote.execute("UPDATE issues SET title = 'new' WHERE title = 't1'");
+        let request =
+            MergeRequest { commits: &late, prepared: Some(&prepared), ..MergeRequest::default() };
+        let outcome = remote.history.merge(&remote.branch, &remote.build_write_index(), request);
+        let Ok(MergeOutcome::Conflicted(result)) = outcome else { panic!("{outcome:?}") };
+        assert_eq!(Vec::from_iter(result.conflicts.iter().map(|it| it.kind)), [kind]);
+    }
+}
+
+#[test]
+fn long_backlog_reads_no_writes_to_other_rows() {
+    let counter_insert = "INSERT INTO counters VALUES (NUMBER, 0)";
+    let issue_insert = "INSERT INTO issues (title) VALUES ('new NUMBER')";
+    // Commits of 15 rows are listed, and those of 25 are bulk writes.
+    for (migration, row_count, other_write) in [
+        (BACKFILL, 15, counter_insert),
+        (BACKFILL, 25, counter_insert),
+        (REKEY, 15, issue_insert),
+        (REKEY, 25, counter_insert),
+    ] {
+        let mut old = Database::new(SCHEMA);
+        old.history = old.history.with_bulk_row_count(20);
+        let late = [100, 200].map(|first_id| old.commit(&format_insert(first_id, row_count)));
+        let mut remote = old.migrate(migration);
+        let mut expected = old.merge(late[0].clone()).merge(late[1].clone()).migrate(migration);
+        let read_counts = [10, 50].map(|write_count| {
+            for _ in 0..write_count {
+                let sql = other_write.replace("NUMBER", &remote.branch.get_tip().index.to_string());
+                (remote, expected) = (remote.execute(&sql), expected.execute(&sql));
+            }
+            let (merged, read_count) = measure_merge(&remote, &late, None);
+            assert_equal_rows(&merged, &expected);
+            read_count
+        });
+        assert_eq!(read_counts[0], read_counts[1], "{migration}: {row_count}");
+    }
+}

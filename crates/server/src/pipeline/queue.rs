@@ -165,6 +165,10 @@ impl Pipeline {
         result.map_err(|_| ServerError::create_unavailable("the node is stopping"))
     }
 
+    pub fn get_max_pending_count(&self) -> usize {
+        self.max_pending_count
+    }
+
     pub fn get_pending_count(&self) -> u64 {
         (self.max_pending_count - self.job_permits.available_permits()) as u64
     }

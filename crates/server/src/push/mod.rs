@@ -15,10 +15,10 @@ mod throttle;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anabranch_protocol::{PushStatus, ScriptStatus};
-use tokio::sync::OwnedSemaphorePermit;
+use anabranch_protocol::{Failure, PushStatus, ScriptStatus};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub(crate) use self::preparation::Preparer;
 use self::queues::PreparationQueues;
@@ -35,18 +35,23 @@ const MAX_PIPELINE_ROW_COUNT: usize = 64;
 const MAX_REHEARSAL_COUNT: usize = 2;
 /// From this share of cold pushes on, most batches of a busy leader would be deferred.
 const HIGH_COLD_FRACTION: f64 = 0.125;
+/// The time after which a late push that found no slot is sent again.
+const LATE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct PushScheduler {
     preparer: Arc<Preparer>,
     queues: Arc<PreparationQueues>,
     pacer: Arc<PushPacer>,
+    /// Late pushes wait longest, so they get only half of the slots that all databases share.
+    late_permits: Semaphore,
 }
 
 impl PushScheduler {
     pub fn new(preparer: Preparer, pacer: Arc<PushPacer>) -> Self {
         let preparer = Arc::new(preparer);
         let queues = Arc::new(PreparationQueues::new(Arc::clone(&preparer)));
-        Self { preparer, queues, pacer }
+        let late_permits = Semaphore::new(preparer.pipeline.get_max_pending_count().div_ceil(2));
+        Self { preparer, queues, pacer, late_permits }
     }
 
     /// Like [`Self::process_push`], for scripts.
@@ -69,6 +74,8 @@ impl PushScheduler {
             return Ok(PushStatus::VersionMismatch);
         }
         let is_late = request.push.is_late(&log.branch);
+        let _late_permit = (self.late_permits.try_acquire_many(is_late.into()))
+            .map_err(|_| Failure::Busy { retry_delay: LATE_RETRY_DELAY })?;
         let outcome = if request.push.count_rows() > MAX_PIPELINE_ROW_COUNT {
             PushOutcome::Deferred(request.into(), permit)
         } else if !is_late {

@@ -79,6 +79,8 @@ struct Group {
     pushes: Vec<Push>,
     /// Whether a pass has exceeded [`SHORT_WORK`].
     is_long: bool,
+    /// The permit of all passes under the branch's exclusive lock, which must not wait for one.
+    permit: Option<OwnedSemaphorePermit>,
 }
 
 /// The parts of a group's pushes that stay with its task.
@@ -92,19 +94,34 @@ enum GroupOutcome {
     Divided(Vec<Vec<usize>>),
 }
 
+enum CatchUp {
+    /// The group is only a few commits behind.
+    Prepared(PreparationBasis),
+    Ended(GroupOutcome),
+    /// A pass under the exclusive lock has turned out to be long, and no permit for that is free.
+    NeedsLongPermit,
+}
+
 pub(crate) struct PreparationLimits {
     pub(super) rehearsals: Arc<Semaphore>,
-    short: Semaphore,
-    long: Semaphore,
+    short: Arc<Semaphore>,
+    long: Arc<Semaphore>,
 }
 
 impl Default for PreparationLimits {
     fn default() -> Self {
         Self {
             rehearsals: Semaphore::new(MAX_CONCURRENT_REHEARSAL_COUNT).into(),
-            short: Semaphore::new(MAX_SHORT_COUNT),
-            long: Semaphore::new(MAX_LONG_COUNT),
+            short: Semaphore::new(MAX_SHORT_COUNT).into(),
+            long: Semaphore::new(MAX_LONG_COUNT).into(),
         }
+    }
+}
+
+impl PreparationLimits {
+    async fn acquire_permit(&self, is_long: bool) -> OwnedSemaphorePermit {
+        let limit = if is_long { &self.long } else { &self.short };
+        Arc::clone(limit).acquire_owned().await.expect("the semaphore is never closed")
     }
 }
 
@@ -187,20 +204,23 @@ impl Preparer {
             if write_guard.is_none() {
                 write_guard = Some(self.storage.get_disk().begin_write()?);
             }
-            let mut basis = match self.catch_up(group, &path, &mut uploaded).await? {
-                Ok(basis) => basis,
-                Err(outcome) => return Ok(outcome),
-            };
+            let mut progress = self.catch_up(group, &path, &mut uploaded).await?;
             let (_shared_lock, _exclusive_lock);
-            if exclusion == Exclusion::AllPushes {
-                _exclusive_lock = switch_lock.write().await;
-                basis = match self.catch_up(group, &path, &mut uploaded).await? {
-                    Ok(basis) => basis,
-                    Err(outcome) => return Ok(outcome),
-                };
-            } else {
-                _shared_lock = switch_lock.read().await;
+            match progress {
+                CatchUp::Prepared(_) if exclusion == Exclusion::AllPushes => {
+                    group.permit = Some(self.limits.acquire_permit(group.is_long).await);
+                    _exclusive_lock = switch_lock.write().await;
+                    progress = self.catch_up(group, &path, &mut uploaded).await?;
+                    group.permit = None;
+                }
+                CatchUp::Prepared(_) => _shared_lock = switch_lock.read().await,
+                _ => {}
             }
+            let basis = match progress {
+                CatchUp::Prepared(basis) => basis,
+                CatchUp::Ended(outcome) => return Ok(outcome),
+                CatchUp::NeedsLongPermit => continue,
+            };
             let (merger, submitted) = (Arc::clone(&self.merger), std::mem::take(group));
             let merge = move |round: &mut Round| {
                 let Group { requests, pushes, .. } = &submitted;
@@ -220,20 +240,20 @@ impl Preparer {
         Err(ServerError::create_unavailable("the branch kept changing while the push was prepared"))
     }
 
-    /// Prepares `group` on the applied state until it is only a few commits behind, and returns the
-    /// basis of that preparation. The first pass also takes and distributes the roots in `uploaded`.
+    /// Prepares `group` on the applied state until it is only a few commits behind. The first
+    /// pass also takes and distributes the roots in `uploaded`.
     async fn catch_up(
         self: &Arc<Self>,
         group: &mut Group,
         path: &BranchPath,
         uploaded: &mut Vec<ChunkHash>,
-    ) -> Result<Result<PreparationBasis, GroupOutcome>> {
+    ) -> Result<CatchUp> {
         let (mut state, mut previous_lag) = (self.states.get_applied(), u64::MAX);
         let get_position =
             |state: &State| -> Result<_> { Ok(state.get_log(path)?.branch.get_end_position()) };
         for pass_count in 1.. {
             if let Some(outcome) = self.find_refusal(group, &state)? {
-                return Ok(Err(outcome));
+                return Ok(CatchUp::Ended(outcome));
             }
             if !uploaded.is_empty() {
                 let roots = uploaded.clone();
@@ -246,17 +266,20 @@ impl Preparer {
             let (preparation, distribution) =
                 tokio::join!(self.run_pass(group, &state), distribute);
             distribution?;
-            match preparation? {
+            let Some(preparation) = preparation? else { return Ok(CatchUp::NeedsLongPermit) };
+            match preparation {
                 Preparation::Ready(prepared) => {
                     let roots = list_roots(prepared.list_trees());
                     group.pushes[0].prepared = Some(*prepared);
                     self.store_roots(roots).await?;
                 }
-                Preparation::Divided(parts) => return Ok(Err(GroupOutcome::Divided(parts))),
+                Preparation::Divided(parts) => {
+                    return Ok(CatchUp::Ended(GroupOutcome::Divided(parts)));
+                }
                 Preparation::Decided(result) => {
                     let branch = &state.get_log(path)?.branch;
                     let status = convert_result(self.storage.get_nodes(), branch, result)?;
-                    return Ok(Err(GroupOutcome::Unconfirmed(status)));
+                    return Ok(CatchUp::Ended(GroupOutcome::Unconfirmed(status)));
                 }
             }
             let (basis, position) = (get_basis(&state, path)?, get_position(&state)?);
@@ -268,7 +291,7 @@ impl Preparer {
                 || lag >= previous_lag
                 || pass_count >= MAX_PASS_COUNT
             {
-                return Ok(Ok(basis));
+                return Ok(CatchUp::Prepared(basis));
             }
             previous_lag = lag;
         }
@@ -289,24 +312,33 @@ impl Preparer {
         Ok((!refused.is_empty()).then(|| GroupOutcome::Divided(parts.collect())))
     }
 
-    /// Merges `group` into `state`, first as a short merge unless that is known to fail.
+    /// Merges `group` into `state`, first as a short merge unless that is known to fail. Returns `None`
+    /// instead of waiting for a permit under the exclusive lock.
     async fn run_pass(
         self: &Arc<Self>,
         group: &mut Group,
         state: &Arc<State>,
-    ) -> Result<Preparation> {
+    ) -> Result<Option<Preparation>> {
         loop {
-            let limit = if group.is_long { &self.limits.long } else { &self.limits.short };
-            let _permit = limit.acquire().await;
+            let _permit = match group.permit {
+                Some(_) => None,
+                None => Some(self.limits.acquire_permit(group.is_long).await),
+            };
             let (input, state) = (std::mem::take(group), Arc::clone(state));
             let prepare = move |it: &Self| Ok((it.prepare_group(&input, &state)?, input));
             let (preparation, start_time);
             start_time = Instant::now();
             (preparation, *group) = run_blocking(self, prepare).await?;
             self.merger.metrics.preparation_duration.record(start_time.elapsed());
-            match preparation {
-                Some(preparation) => return Ok(preparation),
-                None => group.is_long = true,
+            if preparation.is_some() {
+                return Ok(preparation);
+            }
+            group.is_long = true;
+            if let Some(permit) = &mut group.permit {
+                let Ok(long) = Arc::clone(&self.limits.long).try_acquire_owned() else {
+                    return Ok(None);
+                };
+                *permit = long;
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, PushStatus, UpgradeState};
+use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
 
 use crate::clone::TestClone;
@@ -98,6 +99,33 @@ fn late_commit_that_changes_many_rows_leaves_the_merge_thread() {
     assert!(work < MAX_PUSH_WORK, "{work}");
     assert_eq!(admin.query_integer("SELECT count(*) FROM issues WHERE project = 'new'"), 20_000);
     assert_eq!(read_metric(&cluster, 0, "merge_syncs_total"), 0);
+}
+
+#[test]
+fn late_pushes_beyond_their_bound_are_retried_and_leave_slots_to_other_pushes() {
+    let limits = Limits { max_pending_push_count: 8, ..Limits::default() };
+    let cluster = TestCluster::start_with(1, false, limits);
+    let mut admin = create_tracker(&cluster);
+    let clones = Vec::from_iter((0..5).map(|_| clone_tracker(&cluster)));
+    admin.upgrade("ALTER TABLE issues ADD COLUMN body TEXT");
+    let guard = cluster.block_preparations(0, &create_main_path(), "issues");
+    let refusal_count = read_metric(&cluster, 0, "unavailable_total");
+    std::thread::scope(|scope| {
+        for (id, mut clone) in (1..).zip(clones) {
+            scope.spawn(move || {
+                let commit = clone.commit(&format!("INSERT INTO issues (id) VALUES ({id})"));
+                clone.migrate();
+                assert!(matches!(clone.push(&commit), PushStatus::Accepted(_)));
+            });
+        }
+        wait_until("a late push is refused", || {
+            read_metric(&cluster, 0, "unavailable_total") > refusal_count
+        });
+        admin.write("INSERT INTO issues (id) VALUES (0)");
+        drop(guard);
+    });
+    admin.pull();
+    assert_eq!(admin.query_integer("SELECT count(*) FROM issues"), 6);
 }
 
 #[test]

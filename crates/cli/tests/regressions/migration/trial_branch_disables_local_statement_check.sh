@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The switch of main fails if its rows make a local statement fail, also if another remote branch has already taken the migration.
 # Otherwise every clone must still be able to migrate.
-# Cause: the coordinator verifies local statements only if no branch of the database has the version (`is_new`), even for main.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO issues VALUES (1, 'first')" a b
 write_migration a "CREATE LOCAL TABLE seen (id INTEGER PRIMARY KEY, title TEXT NOT NULL); INSERT INTO seen SELECT id, title FROM issues"

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The switch of main fails for text that a type change would shorten, also if another remote branch has already taken the migration.
-# Cause: the coordinator uses the strict plan only if no branch of the database has the version (`is_new`), even for main.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE addresses (id INTEGER PRIMARY KEY, postal_code TEXT)" "INSERT INTO addresses VALUES (1, '12345')" a b
 write_migration a "ALTER TABLE addresses ALTER postal_code TYPE INTEGER"

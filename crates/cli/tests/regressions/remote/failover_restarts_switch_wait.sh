@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # After a failover, `push --upgrade --wait 0s` switches within seconds if a majority has built the version long before.
-# Cause: a new leader waits for an unfinished node for half of the build's whole age, which includes the wait for stores, and does
-# so before it reads `--wait`.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine exclusive
 require_programs taskset

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # The cost of delivering an offline backlog across a migration does not depend on the fleet's unrelated writes since the switch.
-# Cause: above 10,000 changed rows, RebasedRows::is_unbounded makes the merge evaluate every row that was written at the newer
-# version, in all tables.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine exclusive
 export ANABRANCH_DAEMON=off

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A small late push does not read the history of busy rows in a table that it does not write, and so holds no other push.
-# Cause: the catch-up of a preparation marks every row that others wrote meanwhile as rebased, which evaluates all writes to that row
-# since the switch. That exceeds the pipeline's budget, so the push is prepared again under the branch's exclusive lock.
 . "$(dirname "$0")/../common.sh"
 export ANABRANCH_DAEMON=off
 increment="UPDATE counters SET hits = hits + 1"

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Slow late pushes to other databases do not stop the ordinary pushes of a branch.
-# Cause: a preparation that cannot catch up takes its branch's exclusive lock, and then waits for one of the node's four permits
-# for long merges. Busy rows keep it from catching up here; see limits/late_push_rereads_hot_rows.sh.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine exclusive
 export ANABRANCH_DAEMON=off

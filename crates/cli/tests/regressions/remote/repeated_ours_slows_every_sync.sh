@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Two clones take turns writing one cell and syncing with `--on-conflict ours`. Each sync has missed one write, so late syncs
 # cost the leader about as much as early ones.
-# Cause: each resolution restores all earlier writes of its clone and retracts all of the other's, and a merge reads every amendment.
 source "$(dirname "$0")/../common.sh"
 require_idle_machine
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A staged version does not multiply the latency of ordinary pushes that need the disk. Needs `fleet`, and TMPDIR on a disk.
-# Cause: each rehearsal calls StateStore::find_staged, which takes the lock that the pipeline holds for a whole round.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine exclusive
 require_programs jq "${binary%/*}/fleet"

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # When the branches of several agents follow a published migration, the node's memory stays within the limit of one migration run.
-# Cause: Builds::follow_state starts a builder for each upgrade at once. Each runs the whole migration, with its own memory limit
-# and threads, instead of propagating the result that `main` has.
 . "$(dirname "$0")/../common.sh"
 export ANABRANCH_DAEMON=off
 read_peak_mib() { awk '$1 == "VmHWM:" { print int($2 / 1024) }' "/proc/${node_process_ids[1]}/status"; }

@@ -9,19 +9,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_base::{DecodeError, ErrorCode, Record, decode};
-use anabranch_protocol::{BackupLease, DatabaseStatus, RemoteClient};
+use anabranch_protocol::{BackupLease, DEFAULT_BRANCH, DatabaseStatus, RemoteClient};
 use anabranch_store::{
-    CopyOptions, CopyReport, DiskStore, FileSystem, GcOptions, OsFileSystem, StateFile, StoreKind,
-    copy_missing_chunks,
+    ChunkHash, CopyOptions, CopyReport, DiskStore, FileSystem, GcOptions, OsFileSystem, StateFile,
+    StoreError, StoreKind, copy_missing_chunks,
 };
+use anabranch_tree::NodeStore;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, ServerError};
+use crate::state::Database;
 
 const STORE_DIRECTORY: &str = "store";
 const MANIFEST_FILE: &str = "manifest";
 /// How often a backup starts again from a newer state after the serving node has failed.
 const MAX_ATTEMPT_COUNT: usize = 5;
+const NODE_CACHE_BYTES: usize = 16 << 20;
 
 /// The payload of the state file, whose one reference is the database object.
 #[derive(Serialize, Deserialize)]
@@ -71,14 +74,20 @@ pub fn back_up_database(
         let message = format!("another backup is writing to {}", directory.display());
         return Err(ServerError::create_unavailable(message));
     };
-    let manifest = Manifest { database_id: lease.status.id }.to_record();
     let file = manifest_path.exists().then(open_file).transpose()?;
     let previous = file.as_ref().map(StateFile::read).transpose()?;
-    let previous = previous.map(|state| Manifest::from_record(&state.payload)).transpose()?;
-    if previous.as_ref().is_some_and(|previous| previous.database_id != lease.status.id) {
-        let message = format!("{} holds a backup of another database", directory.display());
-        return Err(ServerError::refuse(ErrorCode::Usage, message));
-    }
+    let previous = previous.map(|state| {
+        Manifest::from_record(&state.payload).map(|manifest| (manifest, state.contents.references))
+    });
+    let previous = previous.transpose()?;
+    let require_same_database = |lease: &BackupLease| match &previous {
+        Some((previous, _)) if previous.database_id != lease.status.id => {
+            let message = format!("{} holds a backup of another database", directory.display());
+            Err(ServerError::refuse(ErrorCode::Usage, message))
+        }
+        _ => Ok(()),
+    };
+    require_same_database(&lease)?;
 
     // Nothing else reads a backup before it is needed, so the previous one is checked, not trusted.
     let options = CopyOptions { progress: Some(report_progress), ..Default::default() };
@@ -89,8 +98,13 @@ pub fn back_up_database(
         }
         attempt_count += 1;
         lease = client.get_backup()?;
+        require_same_database(&lease)?;
     }
     let BackupLease { root, status, .. } = lease;
+    for previous_root in previous.iter().flat_map(|(_, roots)| roots) {
+        require_continuation(&store, previous_root, &root, directory)?;
+    }
+    let manifest = Manifest { database_id: status.id }.to_record();
     match file {
         Some(file) => drop(file.write(&[root], &manifest)?),
         None => drop(StateFile::create(file_system, &manifest_path, &[root], &manifest)?),
@@ -101,6 +115,46 @@ pub fn back_up_database(
             .collect_garbage(&GcOptions { extra_roots: Some(&list_roots), ..Default::default() })?;
     }
     Ok(status)
+}
+
+/// Fails if a branch of the database `root` lacks an entry that it has in `previous_root`. The backup may
+/// then be the last copy of that entry: a restore keeps the database's ID, and so does a forced recovery.
+fn require_continuation(
+    store: &DiskStore,
+    previous_root: &ChunkHash,
+    root: &ChunkHash,
+    directory: &Path,
+) -> Result<()> {
+    if previous_root == root {
+        return Ok(());
+    }
+    let nodes = NodeStore::with_cache_size(Arc::new(store.clone()), NODE_CACHE_BYTES);
+    let previous = match Database::load(&nodes, previous_root) {
+        // Such a backup cannot be restored, and replacing it is its repair.
+        Err(error) if matches!(error.get_code(), ErrorCode::Corrupt | ErrorCode::Missing) => {
+            return Ok(());
+        }
+        result => result?,
+    };
+    for (name, log) in &Database::load(&nodes, root)?.branches {
+        // A branch with another ID was deleted and created again.
+        let Some(old) = previous.branches.get(name).filter(|old| old.branch_id == log.branch_id)
+        else {
+            continue;
+        };
+        // Before branches had IDs, only the default branch is known to be the same.
+        let is_same_branch = old.branch_id.is_some() || name == DEFAULT_BRANCH;
+        if is_same_branch && !log.branch.contains_entry(&nodes, &old.branch.get_tip())? {
+            let message = format!(
+                "the backup in {} has log entry {} of branch {name:?}, which this database lacks; \
+                 keep that backup, and back up to a new directory",
+                directory.display(),
+                old.branch.get_tip().index
+            );
+            return Err(ServerError::refuse(ErrorCode::HistoryMismatch, message));
+        }
+    }
+    Ok(())
 }
 
 /// Creates the database of `client`, which must not exist, from the backup in `directory`. The
@@ -118,7 +172,16 @@ pub fn restore_database(directory: &Path, client: &RemoteClient) -> Result<Datab
         let message = format!("the manifest in {} does not name one root", directory.display());
         return Err(ServerError::refuse(ErrorCode::Corrupt, message));
     };
-    let store = DiskStore::open(file_system, &directory.join(STORE_DIRECTORY))?;
+    let store_directory = directory.join(STORE_DIRECTORY);
+    let store = match DiskStore::open(Arc::clone(&file_system), &store_directory) {
+        // The control file has no data. An intact backup is not written, so it can be read-only.
+        Err(StoreError::CorruptFile { .. } | StoreError::NotFound(_))
+            if store_directory.exists() =>
+        {
+            DiskStore::open_for_repair(file_system, &store_directory)?
+        }
+        result => result?,
+    };
     client.restore_database(root, &store)?;
     Ok(client.get_database_status()?)
 }

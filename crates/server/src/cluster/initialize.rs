@@ -13,8 +13,8 @@ use serde::Serialize;
 
 use super::certificates::{generate_authority, generate_node_identity};
 use super::{
-    CA_FILE, CLUSTER_FILE, CONFIG_FILE, ClusterFile, ClusterReport, TOKEN_FILE, get_node_directory,
-    read_cluster,
+    AbsentFiles, CA_FILE, CLUSTER_FILE, CONFIG_FILE, ClusterFile, ClusterReport, TOKEN_FILE,
+    get_node_directory, read_cluster_files,
 };
 use crate::config::{read_text, read_toml};
 use crate::error::{Result, ServerError};
@@ -42,7 +42,8 @@ pub struct InitOptions {
 /// Writes the files of a cluster whose voters are `options.addresses` into `directory`.
 ///
 /// If `directory` already holds a cluster, its nodes stay as they are, and each further address
-/// gets the files of a node that `remote add-node` can then add.
+/// gets the files of a node that `remote add-node` can then add. No file but `cluster.toml` is
+/// ever replaced.
 pub fn initialize_cluster(directory: &Path, options: &InitOptions) -> Result<ClusterReport> {
     let hosts = options.addresses.iter().map(|address| parse_host(address));
     let is_local = hosts.collect::<Result<Vec<_>, _>>()?.into_iter().all(is_loopback);
@@ -52,30 +53,103 @@ pub fn initialize_cluster(directory: &Path, options: &InitOptions) -> Result<Clu
         return Err(ServerError::refuse(ErrorCode::Usage, message));
     }
     let cluster_path = directory.join(CLUSTER_FILE);
-    let (mut addresses, (template, credential)) = if cluster_path.exists() {
-        (read_toml::<ClusterFile>(&cluster_path)?.addresses, read_template(directory)?)
-    } else {
-        (Vec::new(), create_template(directory, options, is_local)?)
+    let (mut addresses, template, credential) = match read_template(directory)? {
+        Some((template, credential)) if cluster_path.exists() => {
+            (read_toml::<ClusterFile>(&cluster_path)?.addresses, template, credential)
+        }
+        // An interrupted first run has written only some of its nodes.
+        Some((template, credential))
+            if !options.addresses.iter().any(|it| template.initial_voters.contains(it)) =>
+        {
+            (template.initial_voters.clone(), template, credential)
+        }
+        _ => {
+            let names = [CLUSTER_FILE, TOKEN_FILE, CA_FILE, CA_KEY_FILE];
+            let nodes = (0..distinct_count).map(|index| get_node_directory(directory, index));
+            let mut paths = names.into_iter().map(|name| directory.join(name)).chain(nodes);
+            paths.try_for_each(|path| require_unused(&path))?;
+            let (template, credential) = create_template(directory, options, is_local)?;
+            (Vec::new(), template, credential)
+        }
     };
     if template.tls.is_none() && !is_local {
         let message = "the cluster has no certificates, so its addresses must be loopback ones";
         return Err(ServerError::refuse(ErrorCode::Usage, message));
     }
-    for address in &options.addresses {
-        if !addresses.contains(address) {
-            let config = Config { address: address.clone(), ..template.clone() };
-            write_node_files(directory, addresses.len(), &config, &credential)?;
-            addresses.push(address.clone());
-        }
+    let first_index = addresses.len();
+    let new_addresses = options.addresses.iter().filter(|it| !addresses.contains(it)).cloned();
+    addresses.extend(Vec::from_iter(new_addresses));
+    (first_index..addresses.len())
+        .try_for_each(|index| require_unused(&get_node_directory(directory, index)))?;
+    for (index, address) in addresses.iter().enumerate().skip(first_index) {
+        let config = Config { address: address.clone(), ..template.clone() };
+        write_node_files(directory, index, &config, &credential)?;
     }
     write_toml(&cluster_path, &ClusterFile { addresses })?;
-    read_cluster(directory)
+    read_cluster_files(directory, AbsentFiles::Omit)
 }
 
-/// Returns the first node's configuration, with its paths left relative, and its credential.
-fn read_template(directory: &Path) -> Result<(Config, String)> {
+/// Fails unless `path` is absent or an empty directory, such as a mount point.
+fn require_unused(path: &Path) -> Result<()> {
+    let is_empty = |path: &Path| std::fs::read_dir(path).is_ok_and(|mut it| it.next().is_none());
+    let has_only_empty_directories = std::fs::read_dir(path)
+        .is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(|it| is_empty(&it.path()))));
+    if has_only_empty_directories || path.symlink_metadata().is_err() {
+        return Ok(());
+    }
+    let message = format!(
+        "{} exists, and `cluster init` overwrites nothing; use an empty directory for a new cluster, \
+         and for a further node one with node1/{CONFIG_FILE} and without that node's directory",
+        path.display()
+    );
+    Err(ServerError::refuse(ErrorCode::Usage, message))
+}
+
+/// Returns the settings of the first node that apply to every node, and its credential.
+fn read_template(directory: &Path) -> Result<Option<(Config, String)>> {
     let first = get_node_directory(directory, 0);
-    Ok((read_toml(&first.join(CONFIG_FILE))?, read_text(&first.join(CREDENTIAL_FILE))?))
+    if !first.join(CONFIG_FILE).exists() {
+        return Ok(None);
+    }
+    let config: Config = read_toml(&first.join(CONFIG_FILE))?;
+    // The copy beside the configuration comes first, because its path may be one of the node's host.
+    let copy = Some(first.join(CREDENTIAL_FILE)).filter(|path| path.exists());
+    let credential = read_text(&copy.unwrap_or_else(|| first.join(&config.node_credential_file)))?;
+    let template = Config {
+        monitoring_address: config.monitoring_address,
+        initial_voters: config.initial_voters,
+        initial_token_hash: config.initial_token_hash,
+        log_level: config.log_level,
+        limits: config.limits,
+        timeouts: config.timeouts,
+        ..create_default_config(config.cluster_id, config.tls.is_some())
+    };
+    Ok(Some((template, credential)))
+}
+
+/// Returns a configuration whose files are all in its own directory.
+fn create_default_config(cluster_id: String, uses_tls: bool) -> Config {
+    Config {
+        cluster_id,
+        address: String::new(),
+        listen_address: None,
+        monitoring_address: None,
+        initial_voters: Vec::new(),
+        initial_token_hash: String::new(),
+        data_directory: "data".into(),
+        node_credential_file: CREDENTIAL_FILE.into(),
+        bootstrap_file: "bootstrap".into(),
+        witness_file: None,
+        pid_file: Some("node.pid".into()),
+        log_level: None,
+        tls: uses_tls.then(|| TlsFiles {
+            ca_file: CA_FILE.into(),
+            certificate_file: "node.pem".into(),
+            key_file: "node.key".into(),
+        }),
+        limits: Limits::default(),
+        timeouts: Timeouts::default(),
+    }
 }
 
 /// Writes the first token and the authority. Returns the settings and the credential that all
@@ -99,25 +173,12 @@ fn create_template(
     let shares_host = is_local || hosts.len() < options.addresses.len();
     let monitoring_port = if shares_host { 0 } else { MONITORING_PORT };
     let config = Config {
-        cluster_id,
-        address: String::new(),
-        listen_address: None,
         monitoring_address: Some(format!("127.0.0.1:{monitoring_port}")),
         initial_voters: options.addresses.clone(),
         initial_token_hash: compute_token_hash(&token).to_string(),
-        data_directory: "data".into(),
-        node_credential_file: CREDENTIAL_FILE.into(),
-        bootstrap_file: "bootstrap".into(),
-        witness_file: None,
-        pid_file: Some("node.pid".into()),
-        log_level: None,
-        tls: uses_tls.then(|| TlsFiles {
-            ca_file: CA_FILE.into(),
-            certificate_file: "node.pem".into(),
-            key_file: "node.key".into(),
-        }),
         limits: options.limits.clone(),
         timeouts: options.timeouts,
+        ..create_default_config(cluster_id, uses_tls)
     };
     Ok((config, format!("{}\n", generate_token())))
 }
@@ -131,20 +192,20 @@ fn write_node_files(
     let node_directory = get_node_directory(directory, index);
     let get_path = |name: &PathBuf| node_directory.join(name);
     let data_directory = get_path(&config.data_directory);
-    if std::fs::read_dir(&data_directory).is_ok_and(|mut entries| entries.next().is_some()) {
-        let message = format!("{} already holds a node's data", data_directory.display());
-        return Err(ServerError::refuse(ErrorCode::Usage, message));
-    }
-    OsFileSystem.create_directory_all(&data_directory).with_path("create", &data_directory)?;
-    write_private_file(&get_path(&config.node_credential_file), credential)?;
+    // Everything is read first, so that an absent file leaves no partial directory.
+    let mut files = vec![(&config.node_credential_file, credential.to_owned())];
     if let Some(tls) = &config.tls {
         let authority_key = read_text(&directory.join(CA_KEY_FILE))?;
         let host = parse_host(&config.address)?;
         let identity = generate_node_identity(&config.cluster_id, &authority_key, host)?;
-        write_private_file(&get_path(&tls.ca_file), &read_text(&directory.join(CA_FILE))?)?;
-        write_private_file(&get_path(&tls.certificate_file), &identity.certificate)?;
-        write_private_file(&get_path(&tls.key_file), &identity.key)?;
+        files.extend([
+            (&tls.ca_file, read_text(&directory.join(CA_FILE))?),
+            (&tls.certificate_file, identity.certificate),
+            (&tls.key_file, identity.key),
+        ]);
     }
+    OsFileSystem.create_directory_all(&data_directory).with_path("create", &data_directory)?;
+    files.iter().try_for_each(|(name, text)| write_private_file(&get_path(name), text))?;
     let config_path = node_directory.join(CONFIG_FILE);
     write_toml(&config_path, config)?;
     if config.initial_voters.contains(&config.address) {
@@ -171,10 +232,9 @@ fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     Ok(OsFileSystem.write_file_atomically(path, text.as_bytes()).with_path("write", path)?)
 }
 
-/// Writes a file that only its owner can read.
+/// Creates a file that only its owner can read.
 fn write_private_file(path: &Path, text: &str) -> Result<()> {
-    let file =
-        std::fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
+    let file = std::fs::File::options().write(true).create_new(true).mode(0o600).open(path);
     let result = file.and_then(|mut file| file.write_all(text.as_bytes()).and(file.sync_all()));
     Ok(result.with_path("write", path)?)
 }

@@ -43,7 +43,7 @@ const CONFIG_FILE: &str = "config.toml";
 pub struct ClusterReport {
     /// The cluster's URL, without a database.
     pub url: String,
-    /// The first admin token.
+    /// The first admin token. `cluster init` leaves it empty if the directory no longer has it.
     pub token: String,
     /// The certificate that clients must trust, if the cluster uses TLS.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -92,7 +92,7 @@ impl ClusterReport {
 pub fn get_cluster_status(directory: &Path) -> Result<ClusterReport> {
     let mut report = read_cluster(directory)?;
     let credentials = &report.load_credentials()?;
-    std::thread::scope(|scope| {
+    let results: Vec<_> = std::thread::scope(|scope| {
         let threads: Vec<_> = (report.nodes.iter_mut())
             .map(|node| {
                 scope.spawn(move || {
@@ -103,10 +103,17 @@ pub fn get_cluster_status(directory: &Path) -> Result<ClusterReport> {
                 })
             })
             .collect();
-        threads.into_iter().try_for_each(|thread| {
-            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })
-    })?;
+        let results = threads.into_iter().map(|thread| thread.join());
+        results.map(|it| it.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+    });
+    // If another node answers, an error such as an expired certificate concerns only its own node.
+    let has_answer = report.nodes.iter().any(|node| node.role != NodeRole::Down);
+    for (node, result) in report.nodes.iter_mut().zip(results) {
+        match result {
+            Err(error) if has_answer => node.recovery_reason = Some(error.to_string()),
+            result => result?,
+        }
+    }
     Ok(report)
 }
 
@@ -133,14 +140,28 @@ fn fetch_node_status(address: &str, credentials: &Credentials) -> Result<NodeSta
 
 /// Returns what the files in `directory` say, with every role as down.
 fn read_cluster(directory: &Path) -> Result<ClusterReport> {
+    read_cluster_files(directory, AbsentFiles::Fail)
+}
+
+/// What to do about a token or a node's directory that has moved to another host.
+#[derive(Clone, Copy, PartialEq)]
+enum AbsentFiles {
+    Fail,
+    Omit,
+}
+
+fn read_cluster_files(directory: &Path, absent_files: AbsentFiles) -> Result<ClusterReport> {
+    let is_read = |path: &PathBuf| absent_files == AbsentFiles::Fail || path.exists();
     let directory = &make_absolute(directory)?;
     if !directory.join(CLUSTER_FILE).exists() {
         let message = format!("{} holds no cluster; run `cluster up`", directory.display());
         return Err(ServerError::refuse(ErrorCode::NotFound, message));
     }
     let ClusterFile { addresses } = read_toml(&directory.join(CLUSTER_FILE))?;
-    let read_node = |index| {
-        let config_file = get_node_directory(directory, index).join(CONFIG_FILE);
+    let config_files =
+        (0..addresses.len()).map(|index| get_node_directory(directory, index).join(CONFIG_FILE));
+    let token = Some(directory.join(TOKEN_FILE)).filter(is_read).map(|path| read_text(&path));
+    let read_node = |config_file: PathBuf| {
         let config = Config::load(&config_file)?;
         let witness_file = get_witness_location(&config).get_path().to_owned();
         let Config { address, data_directory, pid_file, .. } = config;
@@ -159,9 +180,9 @@ fn read_cluster(directory: &Path) -> Result<ClusterReport> {
         })
     };
     Ok(ClusterReport {
-        nodes: (0..addresses.len()).map(read_node).collect::<Result<_>>()?,
+        nodes: config_files.filter(is_read).map(read_node).collect::<Result<_>>()?,
         url: RemoteUrl::from_addresses(addresses)?.to_string(),
-        token: read_text(&directory.join(TOKEN_FILE))?.trim().to_owned(),
+        token: token.transpose()?.unwrap_or_default().trim().to_owned(),
         ca_file: Some(directory.join(CA_FILE)).filter(|path| path.exists()),
     })
 }

@@ -38,6 +38,8 @@ on 12 cores of a busy machine.
 A pass covers the commits that arrived during the previous one, so the passes shrink only if the disk has capacity to spare. The store now reports its build as finished
 once a pass takes more than half as long as the one before. The switch then ends the commits at the old version, and the last pass has the disk to itself.
 
+That rule gave up on a store that was only slow because of its priority. It [now raises the priority first](../bugs/fixed/catch-up-without-gain.md).
+
 The pause between passes was twice the last pass. That makes the passes grow without end once propagating takes a third of real time, so it is now at most 2 s.
 
 ## Fewer requests
@@ -75,4 +77,3 @@ That run has no daemon and no disk, so the effects of the pause and of the bulk 
 
 - **The bytes of a late commit are unchanged**, and `clone/late_commits_rewrite_mirror_leaves` pins them. The base and the lineage need deltas, with their hash checked by the compaction.
 - A `migrate` with pending commits still decodes every commit that its clone has missed. That took 1.2 to 1.4 s for clones that skipped a version at 555 commits a second.
-- A build holds a write guard from its start to its end, so no collection can finish meanwhile.

@@ -6,8 +6,9 @@
 
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
 use anabranch_store::{BulkPriority, ChunkStore};
 use anabranch_tree::{DeltaScope, NodeStore};
@@ -15,6 +16,7 @@ use anabranch_tree::{DeltaScope, NodeStore};
 use crate::catalog::{REFERENCE_PREFIX, narrow_reference};
 use crate::lock::{MIN_WRITER_TIMEOUT, MirrorLock, WaitOptions};
 use crate::mismatch::reject_wrong_rows;
+use crate::space_limit::{SpaceLimitedWriter, get_free_bytes};
 use crate::tail::Tail;
 use crate::work_lock::WorkLock;
 use crate::{Mirror, MirrorError, MirrorStore, Mirrors, Result, VersionRange, Warning};
@@ -24,6 +26,8 @@ use crate::{Mirror, MirrorError, MirrorStore, Mirrors, Result, VersionRange, War
 const EDIT_TIMEOUT: Duration = Duration::from_millis(1);
 /// The time from a failed background compaction to the next.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// The same after a lack of space, unless the free space grows by half.
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(300);
 /// From this many edits on, the result gets a segment of its own and is written sequentially. In the
 /// segment that pulls sync, each chunk would dirty an index page, which the next pull would wait for.
 const MIN_BULK_EDIT_COUNT: u64 = 2000;
@@ -62,7 +66,7 @@ impl Mirrors {
         match self.compact_mirror(range)? {
             Some(stored) if stored.branch.get_tip() == mirror.branch.get_tip() => Ok(stored),
             _ => Compactor::new(self.get_store(), self.get_catalog().get_reference_name(range))
-                .build_trees(&mirror.branch),
+                .build_trees(&mirror.branch, BulkPriority::Normal),
         }
     }
 }
@@ -94,10 +98,9 @@ impl<'a> Compactor<'a> {
             format!("{}-compaction", self.lock.reference),
             MIN_WRITER_TIMEOUT + EDIT_TIMEOUT * edit_count,
         );
-        let _lock = WorkLock::new(&self.store.chunks, name, timeout).acquire()?;
-        match self.read_mirror()? {
+        WorkLock::new(&self.store.chunks, name, timeout).run(|| match self.read_mirror()? {
             Some(source) if source.branch.has_deltas() => {
-                let build_trees = || self.build_trees(&source.branch);
+                let build_trees = || self.build_trees(&source.branch, priority);
                 let compacted = match priority {
                     BulkPriority::Normal => build_trees()?,
                     _ => self.store.run_in_pool(BulkPriority::Low, build_trees)?,
@@ -105,15 +108,19 @@ impl<'a> Compactor<'a> {
                 self.publish_trees(source, compacted.clone()).map(|()| Some(compacted))
             }
             mirror => Ok(mirror),
-        }
+        })
     }
 
-    /// Returns the durable and verified state of `source` without deltas.
-    fn build_trees(&self, source: &Branch) -> Result<Mirror> {
-        let writer: Arc<dyn ChunkStore> = match source.sum_deltas().edit_count {
+    /// Returns the durable and verified state of `source` without deltas. Below normal `priority`, it does not
+    /// fill the disk.
+    fn build_trees(&self, source: &Branch, priority: BulkPriority) -> Result<Mirror> {
+        let mut writer: Arc<dyn ChunkStore> = match source.sum_deltas().edit_count {
             ..MIN_BULK_EDIT_COUNT => self.store.chunks.clone(),
             _ => self.store.chunks.create_bulk_writer()?,
         };
+        if priority != BulkPriority::Normal {
+            writer = Arc::new(SpaceLimitedWriter::new(writer, &self.store.chunks));
+        }
         let nodes = NodeStore::with_cache_size(writer.clone(), CACHE_SIZE);
         let compacted = self.store.history.with_nodes(&nodes).compact_branch(source);
         let compacted = compacted.map_err(|error| {
@@ -148,13 +155,28 @@ impl<'a> Compactor<'a> {
 /// The fetch daemon's compactions, one at a time.
 #[derive(Default)]
 pub(crate) struct BackgroundCompactor {
-    thread: Option<JoinHandle<()>>,
+    thread: Option<JoinHandle<Option<SpaceShortage>>>,
+    shortage: Option<SpaceShortage>,
+}
+
+/// A compaction that has failed for lack of disk space.
+struct SpaceShortage {
+    time: Instant,
+    /// The free space at its start.
+    free_bytes: u64,
 }
 
 impl BackgroundCompactor {
     /// Starts to compact the mirror `reference` if its tail is due, or with `is_final` if it has one.
     pub fn start_if_due(&mut self, store: &MirrorStore, reference: &str, is_final: bool) {
-        if self.thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
+        if let Some(thread) = self.thread.take_if(|thread| thread.is_finished()) {
+            self.shortage = thread.join().ok().flatten();
+        }
+        let would_fail = |shortage: &SpaceShortage| {
+            shortage.time.elapsed() < FULL_DISK_RETRY_INTERVAL
+                && get_free_bytes(&store.chunks) / 3 <= shortage.free_bytes / 2
+        };
+        if self.thread.is_some() || self.shortage.as_ref().is_some_and(would_fail) {
             return;
         }
         // The pull reports a mirror that cannot be read.
@@ -163,15 +185,19 @@ impl BackgroundCompactor {
             || store.tail_policy.is_due(&Tail::measure(store, reference, &branch, &branch));
         if branch.has_deltas() && (is_final || is_due()) {
             let (store, reference) = (store.clone(), reference.to_owned());
-            let compact = move || match Compactor::new(&store, reference).compact(BulkPriority::Low)
-            {
-                Ok(_) => {}
-                Err(MirrorError::WrongRows(cause)) => {
-                    store.report_warning(&Warning::WrongRows(cause))
-                }
-                Err(error) => {
-                    store.report_warning(&Warning::CompactionFailed(error.to_string()));
-                    std::thread::sleep(RETRY_INTERVAL);
+            let compact = move || {
+                let free_bytes = get_free_bytes(&store.chunks);
+                match Compactor::new(&store, reference).compact(BulkPriority::Low).err()? {
+                    MirrorError::WrongRows(cause) => {
+                        store.report_warning(&Warning::WrongRows(cause));
+                        None
+                    }
+                    error => {
+                        store.report_warning(&Warning::CompactionFailed(error.to_string()));
+                        std::thread::sleep(RETRY_INTERVAL);
+                        (error.get_code() == ErrorCode::DiskFull && free_bytes < u64::MAX)
+                            .then(|| SpaceShortage { time: Instant::now(), free_bytes })
+                    }
                 }
             };
             // If the system refuses a thread, the next call tries again.

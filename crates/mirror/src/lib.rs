@@ -15,11 +15,13 @@
 //! that mirror. [`Mirrors::prepare_pull`] and [`FetchDaemon`] need none.
 
 mod catalog;
+mod catch_up;
 mod compaction;
 mod daemon;
 mod download;
 mod error;
 mod extension;
+mod heartbeat;
 mod hint_file;
 mod lazy;
 mod lock;
@@ -30,6 +32,7 @@ mod range;
 mod receipt;
 mod remote;
 mod run_cache;
+mod space_limit;
 mod store;
 mod tail;
 mod upgrade_builder;

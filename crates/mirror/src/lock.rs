@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_store::{DiskStore, Lock, poll_until_some};
 
+use crate::heartbeat::{HolderMonitor, run_with_heartbeat};
 use crate::{Mirror, Result};
 
 /// The least time without progress after which a writer is replaced.
@@ -26,6 +27,7 @@ pub(crate) struct MirrorLock<'a> {
 /// The right to continue a mirror from one entry.
 pub(crate) struct WriterLock {
     _lock: Lock,
+    name: String,
     /// Until then no other writer starts from the same entry. `None` if one has.
     exclusive_until: Option<Instant>,
 }
@@ -33,6 +35,11 @@ pub(crate) struct WriterLock {
 impl WriterLock {
     pub fn is_exclusive(&self) -> bool {
         self.exclusive_until.is_some_and(|deadline| Instant::now() < deadline)
+    }
+
+    /// Calls `work`, during which no other process of `store` replaces this writer unless it is paused.
+    pub fn run_long_step<T>(&self, store: &DiskStore, work: impl FnOnce() -> T) -> T {
+        run_with_heartbeat(store, &self.name, work)
     }
 }
 
@@ -63,8 +70,9 @@ impl MirrorLock<'_> {
     /// Takes the right to continue `mirror` after `replaced_count` writers have timed out on it.
     pub fn try_acquire(&self, mirror: &Mirror, replaced_count: u32) -> Result<Option<WriterLock>> {
         let exclusive_until = (replaced_count == 0).then(|| Instant::now() + MIN_WRITER_TIMEOUT);
-        let lock = self.store.try_polled_lock(&self.format_writer_name(mirror, replaced_count))?;
-        Ok(lock.map(|lock| WriterLock { _lock: lock, exclusive_until }))
+        let name = self.format_writer_name(mirror, replaced_count);
+        let lock = self.store.try_polled_lock(&name)?;
+        Ok(lock.map(|lock| WriterLock { _lock: lock, name, exclusive_until }))
     }
 
     /// Returns the latest mirror, with the right to continue it unless it has the awaited entry.
@@ -79,7 +87,7 @@ impl MirrorLock<'_> {
         read_mirror: impl Fn() -> Result<Option<Mirror>>,
     ) -> Result<Option<(Mirror, Option<WriterLock>)>> {
         let is_finished = |mirror: &Mirror| mirror.get_last_index() >= options.last_index;
-        let mut progress_time = Instant::now();
+        let mut monitor = HolderMonitor::new();
         let (mut mirror, mut replaced_count, mut known_hash) = (expected.clone(), 0, None);
         poll_until_some(POLL_INTERVALS, || {
             let mut lock = None;
@@ -91,8 +99,9 @@ impl MirrorLock<'_> {
             if lock.is_none() && !is_finished(&mirror) {
                 let hash = self.store.peek_reference(&self.reference)?;
                 if std::mem::replace(&mut known_hash, hash) == hash {
-                    if progress_time.elapsed() >= options.timeout {
-                        (replaced_count, progress_time) = (replaced_count + 1, Instant::now());
+                    let name = self.format_writer_name(&mirror, replaced_count);
+                    if monitor.has_stalled(self.store, &name, options.timeout) {
+                        (replaced_count, monitor) = (replaced_count + 1, HolderMonitor::new());
                     }
                     return Ok(None);
                 }
@@ -100,7 +109,7 @@ impl MirrorLock<'_> {
             // This read follows the lock, because the previous writer moves the mirror last.
             let Some(latest) = read_mirror()? else { return Ok(Some(None)) };
             if latest.get_last_index() != mirror.get_last_index() {
-                (lock, replaced_count, progress_time) = (None, 0, Instant::now());
+                (lock, replaced_count, monitor) = (None, 0, HolderMonitor::new());
             }
             if lock.is_some() || is_finished(&latest) {
                 return Ok(Some(Some((latest, lock))));

@@ -17,11 +17,11 @@ use anabranch_base::{ErrorCode, decode_prefix, encode};
 use anabranch_history::{Branch, Entry, History, HistoryError, Upgrade};
 use anabranch_migrate::{MigrateError, MigrationRun, Plan};
 use anabranch_store::{
-    BulkPriority, ChunkHash, ChunkStore, CopyOptions, Lock, OpenMode, copy_missing_chunks,
-    poll_until_some,
+    BulkPriority, ChunkHash, ChunkStore, CopyOptions, Lock, OpenMode, WriteGuard,
+    copy_missing_chunks, poll_until_some,
 };
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot};
-use anabranch_tree::{BulkContext, NodeStore};
+use anabranch_tree::{BulkContext, NodeStore, persist_trees};
 use parking_lot::Mutex;
 
 use crate::catalog::list_reference_hashes;
@@ -51,12 +51,14 @@ pub struct CachedRun {
     pub pin: Option<ChunkHash>,
 }
 
-/// The store's result of one migration. The caller holds write guards.
+/// The store's result of one migration. The caller holds write guards, unless a method takes them.
 pub struct RunCache<'a> {
     store: &'a MirrorStore,
     plan: &'a Plan,
     is_cancelled: &'a (dyn Fn() -> bool + Sync),
     is_background: bool,
+    /// Whether nothing else reads through the handle of `store`.
+    owns_view: bool,
 }
 
 /// The end of a wait for the process that works on the store's result.
@@ -117,7 +119,7 @@ fn remove_heartbeat(store: &MirrorStore, chain_hash: &ChainHash) {
 impl<'a> RunCache<'a> {
     /// Returns the cache of the migration that `plan` runs.
     pub fn new(store: &'a MirrorStore, plan: &'a Plan) -> Self {
-        Self { store, plan, is_cancelled: &|| false, is_background: false }
+        Self { store, plan, is_cancelled: &|| false, is_background: false, owns_view: false }
     }
 
     /// Returns this cache with a test that ends a run, or the wait for one, when it becomes true.
@@ -126,9 +128,10 @@ impl<'a> RunCache<'a> {
     }
 
     /// Like [`Self::with_cancellation`], for a run that no command waits for. It is also cancelled
-    /// when one does, and then that command, or a later run, resumes from the checkpoints.
+    /// when one does, and then that command, or a later run, resumes from the checkpoints. The
+    /// caller must be the only user of the store's handle.
     pub(crate) fn with_suspension(self, is_cancelled: &'a (dyn Fn() -> bool + Sync)) -> Self {
-        Self { is_cancelled, is_background: true, ..self }
+        Self { is_cancelled, is_background: true, owns_view: true, ..self }
     }
 
     /// Returns the roots of all finished results.
@@ -189,7 +192,7 @@ impl<'a> RunCache<'a> {
     }
 
     /// Makes the store's result a run on `input`, which the shared store holds, and returns that run.
-    pub(crate) fn advance_result(
+    fn advance_result(
         &self,
         input: &Snapshot,
         complete_roots: &[ChunkHash],
@@ -206,35 +209,54 @@ impl<'a> RunCache<'a> {
             WaitOutcome::Locked(lock, _) => lock,
         };
         let start = self.read_result()?.unwrap_or(cached);
-        let current =
-            self.propagate_and_store(&self.store.create_bulk_nodes()?, &start.run, input)?;
-        // A process that has replaced this one may have stored the run on the final input.
-        if !self.is_background
-            || self.store.chunks.read_reference(&self.get_name(RESULT_PREFIX))? == start.pin
-        {
-            self.write_result(&current)?;
-        }
-        Ok(current.run)
+        let nodes = self.store.create_bulk_nodes()?;
+        let current = store_run(&nodes, &self.propagate_run(&nodes, &start.run, input)?)?;
+        self.write_result(&current).map(|()| current.run)
     }
 
-    /// Propagates `run` to `input`, and makes the result durable through `nodes`, which writes to the shared
-    /// store.
-    fn propagate_and_store(
+    /// Like [`Self::advance_result`] for a store that has a result, but without stopping garbage collection.
+    /// `guard` has kept `input`. The input stays pinned until [`Self::discard_unfinished`].
+    pub(crate) fn follow_input(&self, input: &Snapshot, guard: WriteGuard) -> Result<()> {
+        let history = &self.store.history;
+        let root = input.compute_root_hash(history.get_nodes()).map_err(HistoryError::from)?;
+        let is_current = |run: &MigrationRun| run.get_input_root() == root;
+        let outcome = self.wait_for_lock(history, PROPAGATION_STALL_TIMEOUT, is_current)?;
+        let (WaitOutcome::Locked(_lock, _), Some(start)) = (outcome, self.read_result()?) else {
+            return Ok(());
+        };
+        let source = self.write_source(history, input, &[])?;
+        drop(guard);
+        let job = self.store.chunks.begin_job()?;
+        let nodes = self.store.with_handle(job.get_store().clone()).create_bulk_nodes()?;
+        let run = self.propagate_run(&nodes, &start.run, input);
+        let _guard = job.finish()?;
+        // Without either reference, the run may refer to collected chunks. A process that has replaced this
+        // one may also have stored the run on the final input.
+        if self.read_source()? == Some(source) && self.read_reference(RESULT_PREFIX)? == start.pin {
+            self.write_result(&store_run(&nodes, &run?)?)?;
+        }
+        Ok(())
+    }
+
+    /// Propagates `run` to `input` through `nodes`, which writes to the shared store.
+    fn propagate_run(
         &self,
         nodes: &NodeStore,
         run: &MigrationRun,
         input: &Snapshot,
-    ) -> Result<CachedRun> {
+    ) -> Result<MigrationRun> {
         let history = &self.store.history;
         // Commands wait for this, because it has no checkpoints. It must therefore not starve.
-        let priority = if self.is_background { BulkPriority::Low } else { BulkPriority::Normal };
+        let priority = match history.get_context().get_priority() {
+            BulkPriority::Idle => BulkPriority::Low,
+            _ => BulkPriority::Normal,
+        };
         let context = history.get_context().clone().with_nodes(nodes).with_priority(priority);
         let result = self.run_with_heartbeat(context, self.is_cancelled, |context| {
             self.store.run_in_pool(priority, || {
                 let run = self.plan.propagate(context, run, input)?;
-                let hash = nodes.put_object(&run, &[])?;
-                nodes.get_chunk_store().sync()?;
-                Ok(CachedRun { run: run.to_stored(), pin: Some(hash) })
+                persist_trees(nodes, [&run])?;
+                Ok(run)
             })
         });
         remove_heartbeat(self.store, &self.plan.schema().chain_hash);
@@ -245,11 +267,30 @@ impl<'a> RunCache<'a> {
         get_name(prefix, self.plan.schema().version, &self.plan.schema().chain_hash)
     }
 
+    fn read_reference(&self, prefix: &str) -> Result<Option<ChunkHash>> {
+        Ok(self.store.chunks.read_reference(&self.get_name(prefix))?)
+    }
+
+    /// Returns the object of the input that the store keeps for an unfinished run.
+    fn read_source(&self) -> Result<Option<ChunkHash>> {
+        self.read_reference(SOURCE_PREFIX)
+    }
+
+    /// Makes `input` the one of [`Self::read_source`], and returns its object.
+    fn write_source(
+        &self,
+        history: &History,
+        input: &Snapshot,
+        complete_roots: &[ChunkHash],
+    ) -> Result<ChunkHash> {
+        let source = self.store_input(history, input, complete_roots)?;
+        self.store.chunks.write_reference(&self.get_name(SOURCE_PREFIX), &source)?;
+        Ok(source)
+    }
+
     /// Returns the store's result, unless another release computed it.
     pub(crate) fn read_result(&self) -> Result<Option<CachedRun>> {
-        let Some(hash) = self.store.chunks.read_reference(&self.get_name(RESULT_PREFIX))? else {
-            return Ok(None);
-        };
+        let Some(hash) = self.read_reference(RESULT_PREFIX)? else { return Ok(None) };
         let run = self.store.history.get_nodes().get_object(&hash)?;
         Ok(self.plan.is_current(&run).then_some(CachedRun { run, pin: Some(hash) }))
     }
@@ -289,9 +330,7 @@ impl<'a> RunCache<'a> {
     }
 
     fn publish(&self, run: &MigrationRun) -> Result<CachedRun> {
-        let hash = self.store.history.get_nodes().put_object(run, &[])?;
-        self.store.chunks.sync()?;
-        let stored = CachedRun { run: run.to_stored(), pin: Some(hash) };
+        let stored = store_run(self.store.history.get_nodes(), run)?;
         self.write_result(&stored).map(|()| stored)
     }
 
@@ -319,24 +358,90 @@ impl<'a> RunCache<'a> {
             WaitOutcome::Stored(cached) => return Ok(cached),
             WaitOutcome::Locked(lock, is_replacement) => (lock, is_replacement),
         };
-        let store_input = || self.store_input(history, input, complete_roots);
+        let run_and_publish = |source| {
+            let run = self.run_migration(self.store, source, is_replacement);
+            self.end_run(run.and_then(|run| self.publish(&run)), is_replacement)
+        };
         if is_replacement {
-            let source = self.store.history.get_nodes().get_object(&store_input()?)?;
-            let context = self.store.history.get_context().clone();
-            return self.run_with_heartbeat(context, self.is_cancelled, |context| {
-                self.publish(&self.plan.run(context, &source)?)
-            });
+            return run_and_publish(self.store_input(history, input, complete_roots)?);
         }
-        if let Some(source) = self.store.chunks.read_reference(&self.get_name(SOURCE_PREFIX))? {
-            match self.run_with_checkpoints(source) {
+        if let Some(source) = self.read_source()? {
+            match run_and_publish(source) {
                 // The rows may have been corrected since that input.
                 Err(MirrorError::Migrate(MigrateError::RowsRejected { .. })) => {}
                 result => return result,
             }
         }
-        let source = store_input()?;
-        self.store.chunks.write_reference(&self.get_name(SOURCE_PREFIX), &source)?;
-        self.run_with_checkpoints(source)
+        run_and_publish(self.write_source(history, input, complete_roots)?)
+    }
+
+    /// Does the bulk work of [`Self::get_or_compute_run`], or waits for it, without stopping garbage
+    /// collection. `guards` have kept `input`, and are dropped first.
+    ///
+    /// The store can still lack a result afterwards, if another process has discarded the work.
+    pub fn prepare_result<G>(
+        &self,
+        history: &History,
+        input: &Snapshot,
+        complete_roots: &[ChunkHash],
+        guards: G,
+    ) -> Result<()> {
+        if !self.needs_preparation(input)? {
+            return Ok(());
+        }
+        let mut own_source = None;
+        if let Some(_lock) = self.store.chunks.try_polled_lock(&self.get_name(RESULT_PREFIX))?
+            && self.read_source()?.is_none()
+            && self.read_result()?.is_none()
+        {
+            own_source = Some(self.write_source(history, input, complete_roots)?);
+        }
+        drop(guards);
+        // The caller's view would keep open every segment that it sees meanwhile.
+        let store = self.store.with_handle(self.store.chunks.reopen()?);
+        let cache = RunCache { store: &store, owns_view: true, ..*self };
+        if self.owns_view { self } else { &cache }.run_on_source(history, own_source)
+    }
+
+    /// Runs the migration as a job on the stored input, or waits for the process that does. `own_source` is
+    /// the input that this process has stored.
+    fn run_on_source(&self, history: &History, own_source: Option<ChunkHash>) -> Result<()> {
+        let outcome = self.wait_for_lock(history, STALL_TIMEOUT, |_| true)?;
+        let (WaitOutcome::Locked(_lock, is_replacement), Some(source)) =
+            (outcome, self.read_source()?)
+        else {
+            return Ok(());
+        };
+        let job = self.store.chunks.begin_job()?;
+        let store = self.store.with_handle(job.get_store().clone());
+        let run = self.run_migration(&store, source, is_replacement);
+        // The mirror keeps the input, and a collection is requested when its version is released.
+        if self.is_background && run.is_ok() {
+            job.count_as_live();
+        }
+        let _guard = job.finish()?;
+        let is_obsolete = self.read_source()? != Some(source) || self.read_result()?.is_some();
+        let result = match run {
+            // The run may refer to collected chunks, or would replace one on a later input.
+            _ if is_obsolete => Ok(()),
+            run => {
+                run.and_then(|run| self.write_result(&store_run(store.history.get_nodes(), &run)?))
+            }
+        };
+        match self.end_run(result, is_replacement) {
+            // The rows may have been corrected since the input that another process has stored.
+            Err(MirrorError::Migrate(MigrateError::RowsRejected { .. }))
+                if own_source != Some(source) && !(is_replacement && self.is_background) =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Returns whether [`Self::prepare_result`] has anything to do for `input`.
+    pub fn needs_preparation(&self, input: &Snapshot) -> Result<bool> {
+        Ok(self.store.lazy_source.is_none() && is_large(input) && self.read_result()?.is_none())
     }
 
     /// Like [`Self::get_or_compute_run`], but the run is on `input`, which may lack many of the commits
@@ -356,7 +461,8 @@ impl<'a> RunCache<'a> {
             shared.get_nodes().get_object(&self.store_input(history, input, complete_roots)?)?;
         let _turn = self.wait_for_lock(history, PROPAGATION_STALL_TIMEOUT, |_| false)?;
         // A bulk writer would store again the chunks that another clone's propagation has written.
-        self.propagate_and_store(shared.get_nodes(), &cached.run, &input)
+        let nodes = shared.get_nodes();
+        store_run(nodes, &self.propagate_run(nodes, &cached.run, &input)?)
     }
 
     /// Waits until the store has a result that `is_usable` accepts, or until this process may work on one.
@@ -375,13 +481,22 @@ impl<'a> RunCache<'a> {
             if let Some(cached) = find_result()? {
                 return Ok(Some(WaitOutcome::Stored(cached)));
             }
-            if self.should_yield() {
-                return Err(MirrorError::CancelledMigration(schema.version));
-            }
+            self.close_removed_segments();
             let latest = read_heartbeat(self.store, &schema.chain_hash);
             if latest != heartbeat {
-                heartbeat = latest;
+                let previous = std::mem::replace(&mut heartbeat, latest).map(|(_, it)| it);
                 work_lock.record_progress();
+                if let Some((_, progress @ Progress { phase, done, total })) = &heartbeat
+                    && !phase.is_empty()
+                    && previous.as_ref() != Some(progress)
+                {
+                    let progress =
+                        anabranch_tree::bulk::Progress { phase, done: *done, total: *total };
+                    history.get_context().report_progress(progress);
+                }
+            }
+            if self.should_yield() {
+                return Err(MirrorError::CancelledMigration(schema.version));
             }
             if let Some(lock) = work_lock.try_acquire()? {
                 // The previous holder stores its result before it releases the lock.
@@ -394,12 +509,6 @@ impl<'a> RunCache<'a> {
             if !self.is_background && waiter_lock.is_none() {
                 waiter_lock = chunks.try_polled_lock(&self.get_name(WAITER_PREFIX))?;
             }
-            if let Some((_, Progress { phase, done, total })) = &heartbeat
-                && !phase.is_empty()
-            {
-                let progress = anabranch_tree::bulk::Progress { phase, done: *done, total: *total };
-                history.get_context().report_progress(progress);
-            }
             Ok(None)
         })
     }
@@ -408,6 +517,14 @@ impl<'a> RunCache<'a> {
     fn should_yield(&self) -> bool {
         let is_awaited = || self.store.chunks.is_polled_lock_held(&self.get_name(WAITER_PREFIX));
         self.is_background && is_awaited().unwrap_or(false)
+    }
+
+    /// Frees the space of collected segments during long work, which reads only what references reach.
+    fn close_removed_segments(&self) {
+        if self.owns_view {
+            // The run's own reads report a directory that cannot be listed.
+            self.store.chunks.close_removed_segments().ok();
+        }
     }
 
     /// Makes `input` durable in the shared store.
@@ -462,33 +579,50 @@ impl<'a> RunCache<'a> {
                     let file = file_system.open(&path, OpenMode::OpenOrCreate);
                     file.and_then(|file| file.write_all_at(&bytes, 0)).ok();
                     cancellation.fetch_or(is_cancelled(), Ordering::Relaxed);
+                    self.close_removed_segments();
                 }
             });
             run(&context)
         })
     }
 
-    fn run_with_checkpoints(&self, source: ChunkHash) -> Result<CachedRun> {
-        let (store, schema) = (self.store, self.plan.schema());
+    /// Runs the migration on the object `source` through the view `store`. A process that replaces a stalled
+    /// one leaves the checkpoints to that.
+    fn run_migration(
+        &self,
+        store: &MirrorStore,
+        source: ChunkHash,
+        is_replacement: bool,
+    ) -> Result<MigrationRun> {
         let input: Snapshot = store.history.get_nodes().get_object(&source)?;
         let is_cancelled = || (self.is_cancelled)() || self.should_yield();
-        let context = create_context(store, &schema.chain_hash);
-        let result = self.run_with_heartbeat(context, &is_cancelled, |context| {
-            let run = || self.plan.run(context, &input);
-            // The mirror keeps the input, and a collection is requested when its version is released.
-            let run = if self.is_background { store.chunks.run_live_write(run) } else { run() };
-            self.publish(&run?)
-        });
+        let context = match is_replacement {
+            true => store.history.get_context().clone(),
+            false => create_context(store, &self.plan.schema().chain_hash),
+        };
+        self.run_with_heartbeat(context, &is_cancelled, |it| Ok(self.plan.run(it, &input)?))
+    }
+
+    /// Returns the `result` of a run, after removing its checkpoints unless they serve another attempt.
+    fn end_run<T>(&self, result: Result<T>, is_replacement: bool) -> Result<T> {
+        let (store, schema) = (self.store, self.plan.schema());
         // After a failure of the disk, the checkpoints still serve the next attempt.
         let is_resumable = |error: &MirrorError| match error.get_code() {
             ErrorCode::Cancelled => self.is_background,
             code => matches!(code, ErrorCode::DiskFull | ErrorCode::Io),
         };
-        if !result.as_ref().is_err_and(is_resumable) {
+        if !is_replacement && !result.as_ref().is_err_and(is_resumable) {
             clear_work(store, schema.version, &schema.chain_hash)?;
         }
         result
     }
+}
+
+/// Makes `run` durable through `nodes`.
+fn store_run(nodes: &NodeStore, run: &MigrationRun) -> Result<CachedRun> {
+    let hash = nodes.put_object(run, &[])?;
+    nodes.get_chunk_store().sync()?;
+    Ok(CachedRun { run: run.to_stored(), pin: Some(hash) })
 }
 
 fn get_name(prefix: &str, version: SchemaVersion, chain_hash: &ChainHash) -> String {

@@ -57,6 +57,13 @@ impl MirrorStore {
         Ok(Self { chunks, history: History::new(context), local_source: None, ..self.clone() })
     }
 
+    /// Returns a view that reads and writes through `handle`, which is another one of the same store.
+    pub(crate) fn with_handle(&self, handle: DiskStore) -> Self {
+        let chunks = Arc::new(handle);
+        let nodes = self.history.get_nodes().with_chunk_store(Arc::clone(&chunks) as _);
+        Self { chunks, history: self.history.with_nodes(&nodes), ..self.clone() }
+    }
+
     /// Returns a node store that writes a large result sequentially while it is built, to a segment that no
     /// pull has to sync. The caller syncs its chunk store.
     pub(crate) fn create_bulk_nodes(&self) -> Result<NodeStore> {

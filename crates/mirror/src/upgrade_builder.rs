@@ -14,14 +14,17 @@ use anabranch_history::Branch;
 use anabranch_migrate::Plan;
 use anabranch_protocol::{BuildReport, SyncReply};
 use anabranch_table::{ChainHash, SchemaVersion};
+use serde::{Deserialize, Serialize};
 
+use crate::catalog::get_sibling_prefix;
+use crate::catch_up::{CatchUp, FOLLOW_INTERVAL};
+use crate::hint_file::HintFile;
 use crate::run_cache::is_large;
+use crate::space_limit::get_free_bytes;
 use crate::{
     MirrorError, MirrorStore, Mirrors, RemoteLog, Result, RunCache, VersionRange, Warning,
 };
 
-/// The least pause between two propagations.
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 /// A pause is this many times as long as the propagation before it, within its limits.
 const FOLLOW_PAUSE_FACTOR: u32 = 2;
 /// The commits of a pause lengthen the next propagation, so unlimited pauses could grow without end.
@@ -31,7 +34,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const BYTES_PER_ROW: u64 = 128;
 
 /// The version that a store needs next.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Target {
     version: SchemaVersion,
     chain_hash: ChainHash,
@@ -63,11 +66,13 @@ pub(crate) struct UpgradeBuilder {
     staged: Option<ChainHash>,
     /// The last build. It may have been told to stop.
     build: Option<Build>,
+    /// Whether a reply has been compared with what an earlier daemon has built.
+    has_checked_owned_result: bool,
 }
 
 impl UpgradeBuilder {
     pub fn new() -> Self {
-        Self { id: rand::random(), staged: None, build: None }
+        Self { id: rand::random(), staged: None, build: None, has_checked_owned_result: false }
     }
 
     /// Starts or stops a build according to `reply`, which has brought a mirror to `branch`.
@@ -78,6 +83,17 @@ impl UpgradeBuilder {
         let target = (published.or(staged).map(|chain_hash| Target { version, chain_hash }))
             .filter(|_| !reply.irreproducible_versions.contains(&version));
         self.staged = reply.staged.filter(|_| target.is_some()).map(|staged| staged.1);
+        if !std::mem::replace(&mut self.has_checked_owned_result, true) {
+            let is_announced = |hash| {
+                reply.staged.is_some_and(|staged| staged.1 == hash)
+                    || reply.chain.iter().any(|info| info.chain_hash == hash)
+            };
+            let (store, file_name) = (mirrors.get_store(), format_owned_file_name(mirrors));
+            let owned = read_owned_target(store, &file_name);
+            if let Some(target) = owned.filter(|it| !is_announced(it.chain_hash)) {
+                discard_build(store, &file_name, target);
+            }
+        }
         if let Some(build) = self.build.as_ref().filter(|build| !build.state.should_stop()) {
             let is_published =
                 reply.chain.iter().any(|it| it.chain_hash == build.target.chain_hash);
@@ -94,7 +110,15 @@ impl UpgradeBuilder {
         let state =
             Arc::new(BuildState { is_published: published.is_some().into(), ..Default::default() });
         let (store, remote) = (mirrors.get_store().clone(), mirrors.get_remote_log().clone());
-        let mut job = BuildJob { store, remote, target, state: Arc::clone(&state), plan: None };
+        let mut job = BuildJob {
+            owned_file_name: format_owned_file_name(mirrors),
+            store,
+            remote,
+            target,
+            state: Arc::clone(&state),
+            plan: None,
+            catch_up: CatchUp::default(),
+        };
         let previous = self.build.take();
         let run = move || {
             previous.map(|build| build.thread.join());
@@ -155,12 +179,26 @@ struct BuildJob {
     target: Target,
     state: Arc<BuildState>,
     plan: Option<Arc<Plan>>,
+    owned_file_name: String,
+    catch_up: CatchUp,
+}
+
+/// What one pass of a build has achieved.
+enum PassOutcome {
+    /// The migration has run, or waited for another process's run, on some earlier head.
+    Built,
+    /// The result was propagated to the head at the start of the pass.
+    Propagated,
+    /// Later heads are not worth following.
+    Ended,
 }
 
 impl BuildJob {
     fn run_until_stopped(&mut self) {
         let (Target { version, chain_hash }, state) = (self.target, Arc::clone(&self.state));
-        let had_result = RunCache::contains(&self.store, &chain_hash).unwrap_or(true);
+        if !RunCache::contains(&self.store, &chain_hash).unwrap_or(true) {
+            HintFile::new(&self.store, &self.owned_file_name).write(&Some(self.target));
+        }
         let result = self.follow_mirror();
         state.is_finished.store(true, Ordering::Relaxed);
         match result {
@@ -174,78 +212,87 @@ impl BuildJob {
             }
             _ => {}
         }
+        if RunCache::contains(&self.store, &chain_hash).unwrap_or(false) {
+            // This releases the input of the last propagation.
+            RunCache::discard_unfinished(&self.store, version, &chain_hash).ok();
+        }
         while !state.should_stop() && !state.is_published.load(Ordering::Relaxed) {
+            self.store.chunks.close_removed_segments().ok();
             std::thread::park_timeout(RETRY_INTERVAL);
         }
         if state.is_abandoned.load(Ordering::Relaxed) {
-            // What remains after an error is released when the store's clones pass the version.
-            RunCache::discard_unfinished(&self.store, version, &chain_hash).ok();
-            if !had_result {
-                RunCache::discard_result(&self.store, version, &chain_hash).ok();
-            }
-            self.store.chunks.request_garbage_collection().ok();
+            discard_build(&self.store, &self.owned_file_name, self.target);
         }
     }
 
     fn follow_mirror(&mut self) -> Result<()> {
-        let mut previous_duration = Duration::MAX;
         while !self.state.should_stop() {
             let (start_time, is_final) =
                 (Instant::now(), self.state.is_published.load(Ordering::Relaxed));
             match self.advance_result() {
-                Ok(true) if !is_final => self.state.record_progress(),
+                Ok(PassOutcome::Built) => continue,
+                Ok(PassOutcome::Propagated) if !is_final => self.state.record_progress(),
                 Ok(_) => break,
-                // A cancellation leaves the run to a command that waits for it.
+                // A cancellation leaves the run to a command that waits for it. A retry is no progress,
+                // because that command may be paused.
                 Err(error)
                     if matches!(
                         error.get_code(),
                         ErrorCode::Unavailable | ErrorCode::Cancelled
                     ) =>
                 {
-                    self.state.record_progress();
                     std::thread::park_timeout(RETRY_INTERVAL);
                     continue;
                 }
                 Err(error) => return Err(error),
             }
             let duration = start_time.elapsed();
-            if self.state.is_finished() || has_caught_up(duration, previous_duration) {
+            if self.catch_up.record_pass(duration) || self.state.is_finished() {
                 self.state.is_finished.store(true, Ordering::Relaxed);
                 let pause = duration * FOLLOW_PAUSE_FACTOR;
                 std::thread::park_timeout(pause.clamp(FOLLOW_INTERVAL, MAX_FOLLOW_PAUSE));
             }
-            previous_duration = duration;
         }
         Ok(())
     }
 
-    /// Brings the store's result to the mirror's head. Returns whether later heads are worth following.
-    fn advance_result(&mut self) -> Result<bool> {
+    /// Runs the migration, or brings its result to the mirror's head.
+    fn advance_result(&mut self) -> Result<PassOutcome> {
         let (store, state) = (self.reopen_store()?, Arc::clone(&self.state));
-        let _guard = store.chunks.begin_write()?;
+        let guard = store.chunks.begin_write()?;
         let mirrors = Mirrors::open(&store, self.remote.clone())?;
         let range = VersionRange::from_version(SchemaVersion(self.target.version.0 - 1));
-        let Some(mirror) = mirrors.get_catalog().read_mirror(range)? else { return Ok(false) };
+        let Some(mirror) = mirrors.get_catalog().read_mirror(range)? else {
+            return Ok(PassOutcome::Ended);
+        };
         if !is_large(&store.history.get_head(&mirror.branch)?) {
-            return Ok(false);
+            return Ok(PassOutcome::Ended);
         }
-        let Some(mirror) = mirrors.compact_mirror(range)? else { return Ok(false) };
+        let Some(mirror) = mirrors.compact_mirror(range)? else { return Ok(PassOutcome::Ended) };
         let input = store.history.get_head(&mirror.branch)?;
-        let Some(plan) = self.find_plan(&mirror.branch)? else { return Ok(false) };
+        let Some(plan) = self.find_plan(&mirror.branch)? else { return Ok(PassOutcome::Ended) };
         if !RunCache::has_started(&store, &plan)? {
             require_free_space(&store, plan.count_input_rows(&input) * BYTES_PER_ROW)?;
         }
         let should_stop = || state.should_stop();
         let cache = RunCache::new(&store, &plan).with_suspension(&should_stop);
-        cache.advance_result(&input, &[])?;
-        // Each propagation of such a plan repeats a bulk step.
-        Ok(!plan.needs_recomputation())
+        // Each propagation of such a plan repeats a bulk step, so only the final head is worth one.
+        let is_followed = !plan.needs_recomputation();
+        if cache.needs_preparation(&input)? {
+            cache.prepare_result(&store.history, &input, &[], guard)?;
+            let is_published = state.is_published.load(Ordering::Relaxed);
+            let needs_pass = is_followed || is_published || cache.needs_preparation(&input)?;
+            return Ok(if needs_pass { PassOutcome::Built } else { PassOutcome::Ended });
+        }
+        cache.follow_input(&input, guard)?;
+        Ok(if is_followed { PassOutcome::Propagated } else { PassOutcome::Ended })
     }
 
     /// Replaces the view of the store, because an old one would keep removed segments open.
     fn reopen_store(&mut self) -> Result<MirrorStore> {
         let (store, state) = (self.store.open_background_view()?, Arc::clone(&self.state));
         let context = (store.history.get_context().clone())
+            .with_priority(self.catch_up.get_priority())
             .with_cancellation(Arc::clone(&state.should_stop))
             .with_progress(move |_| state.record_progress());
         self.store = MirrorStore { history: store.history.with_context(context), ..store };
@@ -266,36 +313,35 @@ impl BuildJob {
     }
 }
 
-/// Returns whether the switch should stop waiting for a store whose last two passes took these times. Each
-/// pass covers the commits that arrived during the previous one. The wait goes on only while the passes
-/// halve, because they need not shrink at all on a disk that barely keeps up with the fleet.
-fn has_caught_up(duration: Duration, previous_duration: Duration) -> bool {
-    duration < FOLLOW_INTERVAL || duration > previous_duration / 2
+/// Returns the name of the hint file with the target whose result the store has only because a daemon of
+/// this branch has built it. It lets a later daemon release the result of a cancelled upgrade.
+fn format_owned_file_name(mirrors: &Mirrors) -> String {
+    let reference =
+        mirrors.get_catalog().get_reference_name(VersionRange::from_version(SchemaVersion(0)));
+    format!("build-{}", get_sibling_prefix(&reference).trim_end_matches('-'))
+}
+
+fn read_owned_target(store: &MirrorStore, owned_file_name: &str) -> Option<Target> {
+    HintFile::new(store, owned_file_name).read().flatten()
+}
+
+/// Releases what daemons have written for the cancelled upgrade to `target`. What remains after an error is
+/// released when the store's clones pass the version.
+fn discard_build(store: &MirrorStore, owned_file_name: &str, target: Target) {
+    RunCache::discard_unfinished(store, target.version, &target.chain_hash).ok();
+    if read_owned_target(store, owned_file_name) == Some(target)
+        && RunCache::discard_result(store, target.version, &target.chain_hash).is_ok()
+    {
+        HintFile::new(store, owned_file_name).write(&None::<Target>);
+    }
+    store.chunks.request_garbage_collection().ok();
 }
 
 fn require_free_space(store: &MirrorStore, required_bytes: u64) -> Result<()> {
-    match store.chunks.get_file_system().get_free_bytes(store.chunks.directory()) {
-        Some(free_bytes) if free_bytes < required_bytes => {
+    match get_free_bytes(&store.chunks) {
+        free_bytes if free_bytes < required_bytes => {
             Err(MirrorError::LowDiskSpace { free_bytes, required_bytes })
         }
         _ => Ok(()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn store_delays_the_switch_only_while_its_passes_halve() {
-        // Each pass takes `ratio` times as long as the one whose commits it propagates.
-        let count_passes = |ratio: f64| {
-            let durations = (0..).map(|index| Duration::from_secs_f64(200.0 * ratio.powi(index)));
-            let mut previous = Duration::MAX;
-            1 + durations
-                .take_while(|&it| !has_caught_up(it, std::mem::replace(&mut previous, it)))
-                .count()
-        };
-        assert_eq!([0.001, 0.1, 0.6, 1.0, 3.0].map(count_passes), [2, 4, 2, 2, 2]);
     }
 }

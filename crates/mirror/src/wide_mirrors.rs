@@ -65,12 +65,17 @@ impl Catalog {
         if range.oldest >= range.newest {
             return Ok(());
         }
-        let (store, previous) = (&self.store, SchemaVersion(range.newest.0 - 1));
+        let store = &self.store;
         let _guard = store.chunks.begin_write()?;
         let Some((_, lag)) = self.find_newer_mirror(range, is_optional)? else { return Ok(()) };
         let timeout = MIN_WRITER_TIMEOUT + ENTRY_TIMEOUT * u32::try_from(lag).unwrap_or(u32::MAX);
         let name = format!("{}-composition", self.get_reference_name(range));
-        let _lock = WorkLock::new(&store.chunks, name, timeout).acquire()?;
+        WorkLock::new(&store.chunks, name, timeout)
+            .run(|| self.compose_under_lock(range, is_optional))
+    }
+
+    fn compose_under_lock(&self, range: VersionRange, is_optional: bool) -> Result<()> {
+        let (store, previous) = (&self.store, SchemaVersion(range.newest.0 - 1));
         let Some((newest, _)) = self.find_newer_mirror(range, is_optional)? else { return Ok(()) };
         let find_source = |version| -> Result<Option<Mirror>> {
             let mut sources = Vec::new();

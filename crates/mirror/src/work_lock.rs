@@ -4,11 +4,12 @@
 //! the waiting processes replaces it. If all of them did, a saturated host would never recover.
 
 use std::ops::RangeInclusive;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anabranch_store::{DiskStore, Lock, poll_until_some};
 
 use crate::Result;
+use crate::heartbeat::{HolderMonitor, run_with_heartbeat};
 
 pub(crate) const POLL_INTERVALS: RangeInclusive<Duration> =
     Duration::from_millis(1)..=Duration::from_millis(50);
@@ -19,35 +20,41 @@ pub(crate) struct WorkLock<'a> {
     name: String,
     /// The time without progress after which the holder is replaced. Each replacement doubles it.
     timeout: Duration,
-    progress_time: Instant,
+    monitor: HolderMonitor,
     replaced_count: u32,
 }
 
 impl<'a> WorkLock<'a> {
     pub fn new(store: &'a DiskStore, name: String, timeout: Duration) -> Self {
-        Self { store, name, timeout, progress_time: Instant::now(), replaced_count: 0 }
+        Self { store, name, timeout, monitor: HolderMonitor::new(), replaced_count: 0 }
     }
 
     /// Takes the lock, unless another process holds it and has not timed out.
     pub fn try_acquire(&mut self) -> Result<Option<Lock>> {
-        if self.progress_time.elapsed() >= self.timeout {
+        if self.monitor.has_stalled(self.store, &self.format_name(), self.timeout) {
             self.replaced_count += 1;
-            (self.timeout, self.progress_time) = (self.timeout.saturating_mul(2), Instant::now());
+            (self.timeout, self.monitor) = (self.timeout.saturating_mul(2), HolderMonitor::new());
         }
-        Ok(match self.replaced_count {
-            0 => self.store.try_polled_lock(&self.name)?,
-            count => self.store.try_polled_lock(&format!("{}-{count}", self.name))?,
-        })
+        Ok(self.store.try_polled_lock(&self.format_name())?)
     }
 
-    /// Waits for the lock, if the holder reports no progress.
-    pub fn acquire(mut self) -> Result<Lock> {
-        poll_until_some(POLL_INTERVALS, || self.try_acquire())
+    /// Waits for the lock, and calls `work` with it and with a heartbeat.
+    pub fn run<T>(mut self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let _lock = poll_until_some(POLL_INTERVALS, || self.try_acquire())?;
+        run_with_heartbeat(self.store, &self.format_name(), work)
+    }
+
+    /// Returns the name of the lock that this process waits for.
+    fn format_name(&self) -> String {
+        match self.replaced_count {
+            0 => self.name.clone(),
+            count => format!("{}-{count}", self.name),
+        }
     }
 
     /// Restarts the holder's timeout.
     pub fn record_progress(&mut self) {
-        self.progress_time = Instant::now();
+        self.monitor = HolderMonitor::new();
     }
 
     /// Returns whether an earlier holder has timed out, and so may still own its files.

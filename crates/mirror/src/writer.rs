@@ -126,7 +126,12 @@ impl MirrorWriter<'_> {
             if !may_defer
                 || policy.is_exceeded(&Tail::measure(store, &reference, branch, &appended))
             {
-                return Ok(history.compact_branch(&appended)?);
+                // The waiting pulls allow only for their entries, and would each compact the tail too.
+                let compact = || Ok(history.compact_branch(&appended)?);
+                return match &self.lock {
+                    Some(lock) => lock.run_long_step(&store.chunks, compact),
+                    None => compact(),
+                };
             }
             Ok(appended)
         };

@@ -26,7 +26,8 @@ pub use chunk_store::ChunkStore;
 pub use copy::{ChunkFetcher, CopyOptions, CopyReport, copy_missing_chunks};
 pub use disk::{
     DEFAULT_LEASE_TIMEOUT, DiskStore, GcOptions, GcReport, InventoryStatus, Lease, LeaseStatus,
-    Pin, StoreFingerprint, StoreKind, Usage, VerifyReport, WriteGuard, read_chunk_from_disk,
+    Pin, StoreFingerprint, StoreJob, StoreKind, Usage, VerifyReport, WriteGuard,
+    read_chunk_from_disk,
 };
 pub use error::{IoResultExt, StoreError};
 pub use file_system::{

@@ -6,7 +6,7 @@ use anabranch_base::{DecodeError, Record, decode};
 use anabranch_history::{Branch, Commit, CommitContent, History, Parent, ReplacedCommit};
 use anabranch_mirror::{CachedRun, RunCache};
 use anabranch_sql::ReadLog;
-use anabranch_store::ChunkHash;
+use anabranch_store::{ChunkHash, WriteGuard};
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot, TableId, TableTrees};
 use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
@@ -327,6 +327,12 @@ impl Workspace {
     pub fn get_or_compute_run(&self, cache: &RunCache) -> Result<CachedRun> {
         let (history, pins) = (self.get_history(), &self.state.branch.pins);
         Ok(cache.get_or_compute_run(history, &history.get_head(&self.head)?, pins)?)
+    }
+
+    /// Does the bulk work of [`Self::get_or_compute_run`] after dropping `guards`, which have kept this state.
+    pub fn prepare_result(&self, cache: &RunCache, guards: Vec<WriteGuard>) -> Result<()> {
+        let (history, pins) = (self.get_history(), &self.state.branch.pins);
+        Ok(cache.prepare_result(history, &history.get_head(&self.head)?, pins, guards)?)
     }
 
     pub fn read_saved_branches(&self) -> Result<SavedBranches> {

@@ -1,11 +1,13 @@
 //! Applies one migration to a clone: marks it, builds it without the lock, and switches.
 
+use std::mem::take;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Conflict, HistoryError};
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan};
 use anabranch_mirror::{CachedRun, Mirror, RunCache, VersionRange};
 use anabranch_protocol::Migrations;
-use anabranch_store::ChunkHash;
+use anabranch_store::{ChunkHash, WriteGuard};
 use anabranch_table::SchemaVersion;
 
 use super::adoption::{adopt_version, find_publication};
@@ -34,7 +36,7 @@ struct Migrator<'a> {
     connections: &'a ConnectionCache,
     file: &'a MigrationFile,
     plan: &'a Plan,
-    /// The clone when the migration started.
+    /// The clone when the migration started, or when the store had its result.
     start: Workspace,
 }
 
@@ -57,13 +59,19 @@ pub(super) fn apply_migration(
     remote: Option<&Migrations>,
     report: &mut MigrateReport,
 ) -> Result<()> {
-    let _guards = storage.get_stores().begin_write()?;
+    let guards = &mut storage.get_stores().begin_write()?;
     let start = storage.load_workspace()?;
     require_branch(&start, branch_name)?;
     if list_unapplied_files(&start, std::slice::from_ref(file))?.is_empty() {
         return Ok(());
     }
     let plan = start.get_history().compile_plan(start.get_head(), file);
+    let mut compute = |plan: &Plan, is_published| {
+        let Some(start) = mark_migration(storage, branch_name, file, plan, report)? else {
+            return Ok(());
+        };
+        Migrator { storage, connections, file, plan, start }.run(is_published, guards, report)
+    };
     let remote = match (remote.cloned(), plan) {
         (None, Ok(plan)) if needs_published_result(storage, &start, &plan)? => {
             find_publication(connections, &start, file).ok_or_else(|| {
@@ -81,15 +89,7 @@ pub(super) fn apply_migration(
                 let find_remote = || find_publication(connections, &start, file);
                 match Plan::compile(plan.previous_schema(), file) {
                     Ok(strict) if strict.has_strict_conversions() => {
-                        match compute_migration(
-                            storage,
-                            connections,
-                            branch_name,
-                            file,
-                            &strict,
-                            false,
-                            report,
-                        ) {
+match compute(&strict, false) {
                             Err(error @ Error::Migrate(MigrateError::RowsRejected { .. })) => {
                                 remote = Some(find_remote().ok_or(error)?);
                             }
@@ -104,17 +104,7 @@ pub(super) fn apply_migration(
             }
             match remote.filter(|it| it.irreproducible_versions.contains(&file.version)) {
                 Some(remote) => remote,
-                None => {
-                    return compute_migration(
-                        storage,
-                        connections,
-                        branch_name,
-                        file,
-                        &plan,
-                        false,
-                        report,
-                    );
-                }
+                None => return compute(&plan, false),
             }
         }
         (None, Err(error)) => find_publication(connections, &start, file)
@@ -127,7 +117,7 @@ pub(super) fn apply_migration(
             remote
         }
         (Some(remote), Ok(plan)) if !remote.irreproducible_versions.contains(&file.version) => {
-            match compute_migration(storage, connections, branch_name, file, &plan, true, report) {
+            match compute(&plan, true) {
                 Err(Error::History(HistoryError::DivergedMigration { .. })) => remote,
                 result => return result,
             }
@@ -139,19 +129,19 @@ pub(super) fn apply_migration(
     Ok(())
 }
 
-fn compute_migration(
+/// Records in the clone that `file` is being applied, and returns that state. Returns `None` if `branch_name`
+/// has the migration.
+fn mark_migration(
     storage: &CloneStorage,
-    connections: &ConnectionCache,
     branch_name: &str,
     file: &MigrationFile,
     plan: &Plan,
-    is_published: bool,
     report: &mut MigrateReport,
-) -> Result<()> {
+) -> Result<Option<Workspace>> {
     let mut update = Update::begin(storage)?;
     require_branch(&update, branch_name)?;
     if list_unapplied_files(&update, std::slice::from_ref(file))?.is_empty() {
-        return Ok(());
+        return Ok(None);
     }
     if update.get_head().get_chain_hash() != plan.previous_schema().chain_hash {
         return Err(create_cancellation_error(file));
@@ -164,29 +154,91 @@ fn compute_migration(
         update.state.migration = Some(MigrationMarker { version, chain_hash, source_root });
         update.save()?;
     }
-    let migrator = Migrator { storage, connections, file, plan, start: update.clone() };
-    drop(update);
-
-    let result = migrator.migrate(is_published, report);
-    // A migration that the rows make fail cannot be resumed, so it leaves no trace.
-    // Neither can one that a lazy clone refuses. After a failed fetch, this write is refused too.
-    if let Err(error @ (Error::Migrate(_) | Error::Refused { code: ErrorCode::Limit, .. })) =
-        &result
-        && !matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io)
-    {
-        let mut update = Update::begin(storage)?;
-        update.state.migration = None;
-        update.save()?;
-    }
-    result
+    Ok(Some(update.clone()))
 }
 
 impl Migrator<'_> {
-    fn migrate(&self, is_published: bool, report: &mut MigrateReport) -> Result<()> {
-        let is_aborted =
-            || self.storage.read_state().is_ok_and(|state| !is_marked(&state, self.plan));
-        let cache = RunCache::new(&self.start.stores.mirror_store, self.plan)
-            .with_cancellation(&is_aborted);
+    /// `guards` have kept `self.start`. They are replaced if the migration has bulk work.
+    fn run(
+        mut self,
+        is_published: bool,
+        guards: &mut Vec<WriteGuard>,
+        report: &mut MigrateReport,
+    ) -> Result<()> {
+        let (storage, plan) = (self.storage, self.plan);
+        let is_aborted = || storage.read_state().is_ok_and(|state| !is_marked(&state, plan));
+        let result = (self.prepare_result(is_published, &is_aborted, guards))
+            .and_then(|()| self.migrate(is_published, &is_aborted, report));
+        // A migration that the rows make fail cannot be resumed, so it leaves no trace.
+        // Neither can one that a lazy clone refuses. After a failed fetch, this write is refused too.
+        if let Err(error @ (Error::Migrate(_) | Error::Refused { code: ErrorCode::Limit, .. })) =
+            &result
+            && !matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io)
+        {
+            let mut update = Update::begin(storage)?;
+            update.state.migration = None;
+            update.save()?;
+        }
+        result
+    }
+
+    /// Gives the store the migration's result, if that takes bulk work. No guard is held meanwhile, so the
+    /// clone is read again afterwards.
+    fn prepare_result(
+        &mut self,
+        is_published: bool,
+        is_aborted: &(dyn Fn() -> bool + Sync),
+        guards: &mut Vec<WriteGuard>,
+    ) -> Result<()> {
+        let (start, store) = (&self.start, &self.start.stores.mirror_store);
+        let cache = RunCache::new(store, self.plan).with_cancellation(is_aborted);
+        if !cache.needs_preparation(&start.get_history().get_head(start.get_head())?)? {
+            return Ok(());
+        }
+        let result = if is_published {
+            let Some(previous) = self.fetch_unmigrated_input()? else { return Ok(()) };
+            let input = store.history.get_head(&previous.branch)?;
+            match cache.prepare_result(&store.history, &input, &[previous.hash], take(guards)) {
+                // The remote has migrated these rows, so `build_published` reports a divergence.
+                Err(error)
+                    if matches!(error.get_code(), ErrorCode::Constraint | ErrorCode::Sql) =>
+                {
+                    Ok(())
+                }
+                result => result.map_err(Error::from),
+            }
+        } else {
+            start.prepare_result(&cache, take(guards))
+        };
+        *guards = self.storage.get_stores().begin_write()?;
+        result?;
+        let current = self.storage.load_workspace()?;
+        self.require_marker(&current)?;
+        self.start = Workspace::clone(&current);
+        Ok(())
+    }
+
+    /// Returns the remote's state before the upgrade, unless the store has passed it or it is retired.
+    fn fetch_unmigrated_input(&self) -> Result<Option<Mirror>> {
+        let Workspace { stores, state, .. } = &self.start;
+        let mirrors = self.connections.open_origin_mirrors(stores, state, &state.branch)?;
+        if mirrors.get_catalog().find_upgrade(self.plan)?.is_some() {
+            return Ok(None);
+        }
+        match mirrors.fetch_mirror(VersionRange::from_version(self.start.get_version())) {
+            Err(error) if error.get_code() == ErrorCode::SchemaVersion => Ok(None),
+            result => Ok(Some(mirrors.compact_state(result?.0)?)),
+        }
+    }
+
+    fn migrate(
+        &self,
+        is_published: bool,
+        is_aborted: &(dyn Fn() -> bool + Sync),
+        report: &mut MigrateReport,
+    ) -> Result<()> {
+        let cache =
+            RunCache::new(&self.start.stores.mirror_store, self.plan).with_cancellation(is_aborted);
         let previous = match is_published.then(|| self.build_published(&cache)) {
             // The remote no longer serves the rows of a retired version.
             Some(Err(error)) if error.get_code() == ErrorCode::SchemaVersion => None,

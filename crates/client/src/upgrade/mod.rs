@@ -186,7 +186,7 @@ pub(crate) fn prepare_migration(
     if workspace.state.mode.is_lazy {
         return Ok(Some(file.version));
     }
-    let _guards = workspace.stores.begin_write()?;
+    let guards = workspace.stores.begin_write()?;
     let workspace = storage.load_workspace()?;
     if remote.is_some_and(|remote| remote.irreproducible_versions.contains(&file.version)) {
         let Workspace { stores, state, .. } = &*workspace;
@@ -200,7 +200,13 @@ pub(crate) fn prepare_migration(
         {
             plan = Plan::compile(plan.previous_schema(), file)?.into();
         }
-        workspace.get_or_compute_run(&RunCache::new(&workspace.stores.mirror_store, &plan))?;
+        workspace.prepare_result(&RunCache::new(&workspace.stores.mirror_store, &plan), guards)?;
+        // This finds the result, unless the migration is small or its work was discarded meanwhile.
+        let _guards = workspace.stores.begin_write()?;
+        let current = storage.load_workspace()?;
+        if current.get_head().get_chain_hash() == plan.previous_schema().chain_hash {
+            current.get_or_compute_run(&RunCache::new(&current.stores.mirror_store, &plan))?;
+        }
     }
     Ok(Some(file.version))
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anabranch_client::{
     ConflictPolicy, MigrationSource, Options, Progress, PushOptions, Side, UpgradeMode,
 };
-use anabranch_store::{DiskStore, OsFileSystem};
+use anabranch_store::{DiskStore, GcOptions, OsFileSystem};
 use parking_lot::Mutex;
 
 use crate::support::{
@@ -26,14 +26,16 @@ fn start_large_remote() -> (Remote, TestClone) {
     (Remote { shares_store: true, ..remote }, admin)
 }
 
+struct StopOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
 /// Calls `run` while a fetch daemon follows the shared store.
 fn run_with_daemon(remote: &Remote, run: impl FnOnce()) {
-    struct StopOnDrop<'a>(&'a AtomicBool);
-    impl Drop for StopOnDrop<'_> {
-        fn drop(&mut self) {
-            self.0.store(true, Ordering::Relaxed);
-        }
-    }
     let (daemon, should_stop) = (remote.create_clone("daemon"), AtomicBool::new(false));
     std::thread::scope(|scope| {
         scope.spawn(|| daemon.follow(None, &should_stop).unwrap());
@@ -165,6 +167,86 @@ fn cancelled_upgrade_releases_the_result_of_the_daemon() {
         wait_until("the result is released", || count_references(&remote, "migration-") == 0);
         assert_eq!(count_references(&remote, "source-"), 0);
     });
+}
+
+#[test]
+fn daemon_releases_the_result_of_an_upgrade_that_was_cancelled_while_none_ran() {
+    let (remote, admin) = start_large_remote();
+    let clone = remote.create_clone("clone");
+    let follow_until = |description, result_count| {
+        let should_stop = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            scope.spawn(|| clone.follow(None, &should_stop).unwrap());
+            let _stop = StopOnDrop(&should_stop);
+            wait_until(description, || count_references(&remote, "migration-") == result_count);
+        });
+    };
+    admin.migrate_to(2);
+    admin.push(STAGE).unwrap();
+    follow_until("the store has built the version", 1);
+    remote.cluster.create_client("tracker").cancel_upgrade("main").unwrap();
+    follow_until("the result is released", 0);
+    assert_eq!(count_references(&remote, "source-"), 0);
+}
+
+/// Returns options with which each task of a store's bulk run is followed by a complete collection of that
+/// store, and whether each of those has succeeded. The input loses its reference first if `releases_input`.
+fn collect_after_each_task(
+    remote: &Remote,
+    releases_input: bool,
+) -> (Options, Arc<Mutex<Vec<bool>>>) {
+    let (directory, outcomes) =
+        (remote.get_store_directory().unwrap(), Arc::<Mutex<Vec<_>>>::default());
+    let recorded = Arc::clone(&outcomes);
+    let collect = move |_: &Progress| {
+        let (mut outcomes, store) =
+            (recorded.lock(), DiskStore::open(Arc::new(OsFileSystem), &directory).unwrap());
+        let Some((name, _)) = store.list_references("source-").unwrap().pop() else { return };
+        if releases_input && outcomes.len() == 1 {
+            store.delete_reference(&name).unwrap();
+        } else if releases_input && outcomes.len() > 1 {
+            return;
+        }
+        // A guard of the migration itself would last until this returns.
+        let options = GcOptions {
+            is_exhaustive: true,
+            writer_timeout: Duration::from_secs(30),
+            ..GcOptions::default()
+        };
+        let is_collected = !outcomes.contains(&false) && store.collect_garbage(&options).is_ok();
+        outcomes.push(is_collected);
+    };
+    (Options { progress: Some(Arc::new(collect)), ..remote.get_options() }, outcomes)
+}
+
+#[test]
+fn no_command_stops_garbage_collection_while_it_runs_a_migration() {
+    for (command, releases_input) in
+        [("local", false), ("published", false), ("prepare", false), ("published", true)]
+    {
+        let (remote, admin) = start_large_remote();
+        remote
+            .create_clone("clone")
+            .commit_sql("INSERT INTO events VALUES ('late', 'b', 'pending')");
+        admin.migrate_to(2);
+        admin.push(PushOptions { store_timeout: Some(Duration::ZERO), ..SWITCH }).unwrap();
+        let (options, outcomes) = collect_after_each_task(&remote, releases_input);
+        let clone = remote.open_clone("clone", options);
+        match command {
+            "local" => drop(clone.migrate_to(2)),
+            "prepare" => drop(clone.prepare_migration(MigrationSource::Remote).unwrap()),
+            _ => {}
+        }
+        clone.migrate_from_remote();
+        let outcomes = outcomes.lock().clone();
+        assert!(outcomes.len() >= 2 && !outcomes.contains(&false), "{command}: {outcomes:?}");
+        drop(clone);
+        let clone = remote.open_clone("clone", remote.get_options());
+        assert_converged(&remote, &[&clone, &admin]);
+        assert_eq!(clone.query("SELECT count(*), sum(kind = 'pending') FROM events"), "30003|1");
+        let store = DiskStore::open(Arc::new(OsFileSystem), &remote.get_store_directory().unwrap());
+        assert!(store.unwrap().verify(&[], None).unwrap().is_intact());
+    }
 }
 
 #[test]

@@ -4,7 +4,8 @@
 //! restart the bulk run therefore resumes on the same input, or is not repeated at all.
 //!
 //! A build starts from another branch's run of the same migration if there is one. Bulk work waits in
-//! the node's queue.
+//! the node's queue. Neither that wait nor the work holds a write guard, so the state file pins all that
+//! they need.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,7 +15,11 @@ use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Branch;
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, UpgradeProgress};
-use anabranch_store::{ChunkStore, FileSystem, IoResultExt, OsFileSystem, StateFile, StoreError};
+use anabranch_store::{
+    ChunkHash, ChunkStore, FileSystem, IoResultExt, OsFileSystem, StateFile, StoreError, StoreJob,
+    WriteGuard,
+};
+use anabranch_table::Snapshot;
 use anabranch_tree::{BulkContext, LayeredTree, VisitTrees, WorkBudget};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +74,8 @@ pub(super) struct Builder {
     queue: Arc<BuildQueue>,
     /// Held until the run is published, so that the next build can start from it.
     ticket: Option<QueueTicket>,
+    /// Keeps what this thread has read or written and not pinned, until the run is published.
+    guard: Option<WriteGuard>,
     build: Arc<Build>,
     path: BranchPath,
     upgrade: PendingUpgrade,
@@ -112,6 +119,7 @@ impl Builder {
             builds: Arc::clone(builds),
             queue: Arc::clone(queue),
             ticket: None,
+            guard: None,
             build: Arc::clone(build),
             path: path.clone(),
             upgrade: upgrade.clone(),
@@ -125,7 +133,7 @@ impl Builder {
         let mut pause = Duration::ZERO;
         while self.build.wait_unless_cancelled(pause) {
             let result = self.advance_run();
-            self.ticket = None;
+            (self.ticket, self.guard) = (None, None);
             let disk_error = (result.as_ref().err())
                 .filter(|error| matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io));
             self.build
@@ -154,7 +162,7 @@ impl Builder {
         if known_roots.contains(&Some(root)) {
             return Ok(FOLLOW_INTERVAL);
         }
-        let _guard = self.storage.get_disk().begin_write()?;
+        self.guard = Some(self.storage.get_disk().begin_write()?);
         // Without a result or a failure, the replay of a switch would wait for this thread forever.
         let result = catch_panic(|| match run {
             Some(run) => self.follow_head(&plan, &run),
@@ -244,7 +252,6 @@ impl Builder {
         if self.is_rebuilding {
             return Ok(None);
         }
-        let _guard = self.storage.get_disk().begin_write()?;
         let state = self.states.get_applied();
         let branches = &state.get_database(&self.path.database)?.branches;
         let logs = branches.get(DEFAULT_BRANCH).into_iter().chain(branches.values());
@@ -265,8 +272,10 @@ impl Builder {
         ticket.is_first() || self.build.is_switched.load(Ordering::Relaxed)
     }
 
+    /// Afterwards only what the state file pins may still be used.
     fn wait_until_admitted(&mut self) -> Result<()> {
         while !self.is_admitted() {
+            self.guard = None;
             let phase = "waiting for another upgrade".into();
             let progress = UpgradeProgress { phase, ..UpgradeProgress::default() };
             self.build.update_status(|status| status.progress = progress);
@@ -274,7 +283,27 @@ impl Builder {
                 return Err(ServerError::create_unavailable("the upgrade has ended"));
             }
         }
+        self.restore_guard()
+    }
+
+    fn restore_guard(&mut self) -> Result<()> {
+        if self.guard.is_none() {
+            self.guard = Some(self.storage.get_disk().begin_write()?);
+        }
         Ok(())
+    }
+
+    /// Calls `work` without a write guard. It may read only what the state file pins.
+    fn run_job(
+        &mut self,
+        work: impl FnOnce(BulkContext, &StoreJob) -> Result<MigrationRun>,
+    ) -> Result<MigrationRun> {
+        let job = self.storage.get_disk().begin_job()?;
+        self.guard = None;
+        let result = work(self.bulk.clone().with_nodes(&self.storage.create_job_nodes(&job)), &job);
+        self.restore_guard()?;
+        drop(job.finish()?);
+        result
     }
 
     fn wait_before_bulk_run(&mut self, plan: &Plan, input: &Branch) -> Result<()> {
@@ -285,20 +314,22 @@ impl Builder {
     }
 
     fn start_migration(&mut self, plan: &Plan) -> Result<MigrationRun> {
-        let input = self.get_branch()?;
-        self.save_milestone(&Milestone::Started(Box::new(input.clone())))?;
-        self.run_migration(plan, &input)
+        self.restore_guard()?;
+        self.run_migration(plan, &self.get_branch()?)
     }
 
     fn run_migration(&mut self, plan: &Plan, input: &Branch) -> Result<MigrationRun> {
+        self.save_milestone(&Milestone::Started(Box::new(input.clone())))?;
         self.wait_before_bulk_run(plan, input)?;
         self.metrics.full_builds.add(1);
-        let storage = &self.storage;
-        let bulk = self.bulk.clone().with_checkpoints(&storage.get_disk());
-        let head = storage.history.get_head(input)?;
-        let run = storage.get_disk().run_live_write(|| plan.run(&bulk, &head))?;
+        let head = self.storage.history.get_head(&input.to_stored()?)?;
+        let run = self.run_job(|bulk, job| {
+            let run = plan.run(&bulk.with_checkpoints(job.get_store()), &head)?;
+            job.count_as_live();
+            Ok(run)
+        })?;
         self.save_milestone(&Milestone::Built(run.clone()))?;
-        bulk.clear_checkpoints()?;
+        self.bulk.clone().with_checkpoints(&self.storage.get_disk()).clear_checkpoints()?;
         Ok(run)
     }
 
@@ -313,31 +344,36 @@ impl Builder {
         Ok(run)
     }
 
-    /// A large difference repeats whole steps, so only a small one passes the other builds in the queue.
+    /// A large difference repeats whole steps. Only a small one therefore passes the other builds in the
+    /// queue, and is propagated under the write guard.
     fn propagate(&mut self, plan: &Plan, run: &MigrationRun) -> Result<MigrationRun> {
+        let metrics = Arc::clone(&self.metrics);
+        let propagate_to = |context: &BulkContext, run: &MigrationRun, head: &Snapshot| {
+            let start_time = Instant::now();
+            let run = plan.propagate(context, run, head)?;
+            metrics.propagation_duration.record(start_time.elapsed());
+            Ok(run)
+        };
+        let budget = Arc::new(WorkBudget::new(MIN_QUEUED_WORK));
+        let limited = self.bulk.clone().with_nodes(&self.bulk.nodes().with_budget(&budget));
+        let result = propagate_to(&limited, run, &self.get_head()?);
+        if !budget.is_exceeded() {
+            return result;
+        }
+        let milestone = Milestone::Built(run.clone());
         if !self.is_admitted() {
-            let budget = Arc::new(WorkBudget::new(MIN_QUEUED_WORK));
-            let nodes = self.bulk.nodes().with_budget(&budget);
-            let result = self.propagate_in(&self.bulk.clone().with_nodes(&nodes), plan, run);
-            if !budget.is_exceeded() {
-                return result;
-            }
+            self.save_milestone(&milestone)?;
             self.wait_until_admitted()?;
         }
-        self.propagate_in(&self.bulk, plan, run)
+        let input = self.storage.get_nodes().put_object(&self.get_head()?, &[])?;
+        self.save_milestone_with_roots(&milestone, &[input])?;
+        self.run_job(|bulk, _| {
+            propagate_to(&bulk, &run.to_stored(), &bulk.nodes().get_object(&input)?)
+        })
     }
 
-    fn propagate_in(
-        &self,
-        context: &BulkContext,
-        plan: &Plan,
-        run: &MigrationRun,
-    ) -> Result<MigrationRun> {
-        let head = self.storage.history.get_head(&self.get_branch()?)?;
-        let start_time = Instant::now();
-        let run = plan.propagate(context, run, &head)?;
-        self.metrics.propagation_duration.record(start_time.elapsed());
-        Ok(run)
+    fn get_head(&self) -> Result<Snapshot> {
+        Ok(self.storage.history.get_head(&self.get_branch()?)?)
     }
 
     /// Returns `None` after unrepairable damage too, because the work can be done again. No scrub
@@ -367,8 +403,17 @@ impl Builder {
     }
 
     fn save_milestone(&mut self, milestone: &Milestone) -> Result<()> {
+        self.save_milestone_with_roots(milestone, &[])
+    }
+
+    /// Records `milestone`, and pins `roots` until the next one.
+    fn save_milestone_with_roots(
+        &mut self,
+        milestone: &Milestone,
+        roots: &[ChunkHash],
+    ) -> Result<()> {
         let (storage, directory) = (&self.storage, &self.build.directory);
-        let references = [storage.get_nodes().put_object(milestone, &[])?];
+        let references = [storage.get_nodes().put_object(milestone, roots)?];
         storage.get_disk().sync()?;
         let (file_system, path) = (Arc::new(OsFileSystem), directory.join(STATE_FILE_NAME));
         let existing = StateFile::open(file_system.clone(), &path).ok();

@@ -9,7 +9,7 @@ use anabranch_history::{Branch, History};
 use anabranch_protocol::{Failure, MAX_HASH_COUNT};
 use anabranch_store::{
     Chunk, ChunkFetcher, ChunkHash, ChunkStore, CopyOptions, DiskStore, FileSystem, IoResultExt,
-    OsFileSystem, PackedChunks, StoreError, StoreKind, copy_missing_chunks,
+    OsFileSystem, PackedChunks, StoreError, StoreJob, StoreKind, copy_missing_chunks,
 };
 use anabranch_tree::bulk::EvaluationLimits;
 use anabranch_tree::{BulkContext, LayeredTree, NodeStore, VisitTrees, persist_trees};
@@ -102,6 +102,13 @@ impl Storage {
 
     pub fn get_nodes(&self) -> &NodeStore {
         self.history.get_nodes()
+    }
+
+    /// Like [`Self::get_nodes`], but reads and writes through the handle of `job`.
+    pub fn create_job_nodes(&self, job: &StoreJob) -> NodeStore {
+        let chunks =
+            RepairingStore::new(Arc::new(job.get_store().clone()), Arc::clone(&self.repairer));
+        self.get_nodes().with_chunk_store(Arc::new(chunks)).with_read_ahead()
     }
 
     /// Returns the root of a lazy clone with `key`, if the node retains it.

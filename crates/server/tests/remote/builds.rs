@@ -5,9 +5,10 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_protocol::{DEFAULT_BRANCH, UpgradeState};
 use anabranch_server::testing::TestCluster;
+use anabranch_table::SchemaVersion;
 
 use crate::clone::TestClone;
-use crate::{create_tracker, format_bulk_insert, wait_until};
+use crate::{DATABASE, create_tracker, format_bulk_insert, wait_until};
 
 const REKEY: &str = "ALTER TABLE issues REKEY id FROM (title);";
 const CONVERSION: &str = "ALTER TABLE issues ALTER title TYPE INTEGER;";
@@ -104,4 +105,66 @@ fn leader_without_a_run_hands_over_and_then_builds_ahead_of_its_queue() {
     main.upgrade(REKEY);
     assert_eq!(main.query_integer("SELECT count(*) FROM issues"), 25_000);
     wait_until("the former leader builds", || cluster.count_full_builds(leader) > build_count);
+}
+
+fn collect_garbage(cluster: &TestCluster) {
+    // An attempt may find the store locked by an automatic collection.
+    wait_until("the node collects garbage", || cluster.get_node(0).collect_garbage().is_ok());
+}
+
+#[test]
+fn node_collects_garbage_while_a_migration_runs() {
+    let cluster = TestCluster::start(1);
+    let mut main = create_tracker(&cluster);
+    main.write(&format_bulk_insert(1, 25_000));
+    let build_count = cluster.count_full_builds(0);
+    // This takes minutes, so only the cancellation ends it.
+    let migration =
+        "UPDATE issues SET title = length(replace(hex(zeroblob(2000000 + id)), '0', 'ab'));";
+    std::thread::scope(|scope| {
+        scope.spawn(|| main.request_upgrade(migration, false));
+        wait_until("the build runs", || cluster.count_full_builds(0) > build_count);
+        collect_garbage(&cluster);
+        assert!(!cluster.has_built_upgrades(0));
+        main.client.cancel_upgrade(DEFAULT_BRANCH).unwrap();
+    });
+}
+
+#[test]
+fn collections_keep_what_a_waiting_or_running_build_needs() {
+    let cluster = TestCluster::start(1);
+    let mut main = create_tracker(&cluster);
+    main.write(&format_bulk_insert(1, 25_000));
+    let mut writer = TestClone::download(Arc::clone(&main.client), None);
+    let run_beside_collections = |work: &mut (dyn FnMut() + Send)| {
+        std::thread::scope(|scope| {
+            let ticket = cluster.block_bulk_builds(0);
+            let thread = scope.spawn(work);
+            wait_until("the build waits in the queue", || {
+                let upgrade = cluster
+                    .create_client(DATABASE)
+                    .get_migrations(DEFAULT_BRANCH, SchemaVersion(0));
+                upgrade.unwrap().staged.is_some()
+            });
+            collect_garbage(&cluster);
+            drop(ticket);
+            while !thread.is_finished() {
+                collect_garbage(&cluster);
+            }
+        });
+    };
+    run_beside_collections(&mut || drop(main.request_upgrade(REKEY, false).unwrap()));
+    // Propagating this change repeats the rekey.
+    run_beside_collections(&mut || {
+        writer.write("UPDATE issues SET title = 'edited ' || id");
+        wait_until("the build is current", || cluster.are_builds_current(0));
+    });
+    main.pull();
+    main.upgrade(REKEY);
+    collect_garbage(&cluster);
+    let clone = TestClone::download(Arc::clone(&main.client), None);
+    assert_eq!(
+        clone.query_integer("SELECT count(*) FROM issues WHERE title LIKE 'edited %'"),
+        25_000
+    );
 }

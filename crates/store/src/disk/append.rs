@@ -13,12 +13,13 @@ use parking_lot::Mutex;
 
 use super::DiskStore;
 use super::index::{IndexKey, Slot};
+use super::job::LockedSegment;
 use super::record::{Record, copy_records, sum_lengths};
 use super::segment::{Segment, SegmentName, SegmentState};
 use super::segment_writer::SegmentWriter;
 use super::view::sum_segment_lengths;
 use crate::lock::wait_until;
-use crate::{IoResultExt, Lock, Result, StoreError};
+use crate::{IoResultExt, Result, StoreError};
 
 /// How long a put tries locked segments before it creates one.
 const SEGMENT_LOCK_TIMEOUT: Duration = Duration::from_millis(2);
@@ -63,6 +64,8 @@ impl DiskStore {
             self.add_unsynced(&segment, &slots);
             if records.is_empty() {
                 *last_segment = Arc::downgrade(&segment);
+            } else if self.is_job_handle() {
+                *last_segment = Weak::new();
             } else {
                 segment.write_state(SegmentState::Sealed).with_path("seal", &segment.path)?;
             }
@@ -117,12 +120,15 @@ impl DiskStore {
         &self,
         last_segment: Option<Arc<Segment>>,
         required_bytes: u64,
-    ) -> Result<(Arc<Segment>, Lock)> {
+    ) -> Result<LockedSegment> {
+        if self.is_job_handle() {
+            return self.lock_job_segment(last_segment, required_bytes);
+        }
         let is_open = |segment: &Segment| {
             Ok::<_, StoreError>(segment.read_state()? == Some(SegmentState::Open))
         };
         let try_segment = |segment: &Arc<Segment>| match segment.try_lock()? {
-            Some(lock) if is_open(segment)? => Ok(Some((segment.clone(), lock))),
+            Some(lock) if is_open(segment)? => Ok(Some((segment.clone(), Arc::new(lock)))),
             _ => Ok::<_, StoreError>(None),
         };
         if let Some(segment) = &last_segment
@@ -151,12 +157,28 @@ impl DiskStore {
         self.create_segment((store_bytes / 2).max(required_bytes * 2), SegmentState::Open)
     }
 
+    /// Returns the segment for the next put of this handle's job.
+    fn lock_job_segment(
+        &self,
+        last_segment: Option<Arc<Segment>>,
+        required_bytes: u64,
+    ) -> Result<LockedSegment> {
+        if let Some(segment) = last_segment
+            && let Some(locked) = self.find_job_segment(&segment)?
+        {
+            return Ok(locked);
+        }
+        let segments = self.shared.job_segments.lock().clone().unwrap_or_default();
+        let job_bytes = segments.iter().map(|(it, _)| it.get_length()).sum::<Result<u64>>()?;
+        self.create_segment(job_bytes.max(required_bytes * 2), SegmentState::Sealed)
+    }
+
     /// Creates and locks a segment for about `capacity` bytes of records.
     pub(super) fn create_segment(
         &self,
         capacity: u64,
         state: SegmentState,
-    ) -> Result<(Arc<Segment>, Lock)> {
+    ) -> Result<LockedSegment> {
         let file_system = &*self.shared.file_system;
         loop {
             let sequence = self
@@ -169,7 +191,9 @@ impl DiskStore {
                 Segment::create(file_system, &self.view.directory, name, state)?
             {
                 self.view.add_segments(std::slice::from_ref(&segment));
-                return Ok((segment, lock));
+                let locked = (segment, Arc::new(lock));
+                self.shared.job_segments.lock().iter_mut().for_each(|it| it.push(locked.clone()));
+                return Ok(locked);
             }
         }
     }

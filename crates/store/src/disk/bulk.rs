@@ -72,16 +72,18 @@ impl ExclusiveWriter {
         self.get_segment().map_or(Ok(()), |segment| sync_segment(&self.store, segment))
     }
 
-    /// Returns the space of the records that no reader can find, and ends the current segment.
-    pub fn discard_unpublished_records(&mut self) {
-        if let Some(writer) = self.writer.take() {
-            writer.discard_unpublished_records();
-        }
-    }
-
     /// Returns the only segment that may hold unsynced records.
     fn get_segment(&self) -> Option<&Arc<Segment>> {
         self.writer.as_ref().map(|writer| &writer.segment)
+    }
+}
+
+impl Drop for ExclusiveWriter {
+    /// Returns the space of the records that no reader can find, so that failed work leaves no full disk.
+    fn drop(&mut self) {
+        if let Some(writer) = self.writer.take() {
+            writer.discard_unpublished_records();
+        }
     }
 }
 

@@ -15,6 +15,7 @@ mod fingerprint;
 mod gc;
 mod index;
 mod inventory;
+mod job;
 mod kind;
 mod lease;
 mod pins;
@@ -39,8 +40,11 @@ pub use control::WriteGuard;
 pub use fingerprint::StoreFingerprint;
 pub use gc::{GcOptions, GcReport};
 pub use inventory::InventoryStatus;
+use job::LockedSegment;
+pub use job::StoreJob;
 pub use kind::StoreKind;
 pub use lease::{DEFAULT_LEASE_TIMEOUT, Lease, LeaseStatus};
+use parking_lot::Mutex;
 pub use pins::Pin;
 use record::Record;
 pub use scrub::read_chunk_from_disk;
@@ -71,6 +75,8 @@ const RETAINED_DIRECTORY: &str = "retained";
 /// 3. [`ChunkStore::sync`], and publish the successor in a reference or a pinned state file;
 /// 4. drop the guard.
 ///
+/// A guard delays every collection, so a write of unlimited duration is a [`StoreJob`] instead.
+///
 /// Writing a pinned state file releases the chunks that only its previous state reached. A later
 /// write must not refer to them again, even under the same guard, unless it puts them or
 /// `contains_chunk` confirms them. To allow a rollback, keep the old roots in the state.
@@ -86,6 +92,8 @@ struct SharedState {
     directory: PathBuf,
     control: ControlFile,
     append: AppendState,
+    /// The segments that the handle's [`StoreJob`] has created, while it runs.
+    job_segments: Mutex<Option<Vec<LockedSegment>>>,
 }
 
 /// The disk space of a store.
@@ -141,8 +149,9 @@ impl DiskStore {
     fn open_shared(file_system: Arc<dyn FileSystem>, directory: &Path) -> Result<Self> {
         let control = ControlFile::open(file_system.clone(), directory)?;
         let view = Arc::new(View::new(file_system.clone(), directory.join(SEGMENTS_DIRECTORY)));
-        let (directory, append) = (directory.to_owned(), AppendState::default());
-        Ok(Self { shared: Arc::new(SharedState { file_system, directory, control, append }), view })
+        let (directory, (append, job_segments)) = (directory.to_owned(), Default::default());
+        let shared = SharedState { file_system, directory, control, append, job_segments };
+        Ok(Self { shared: Arc::new(shared), view })
     }
 
     /// Returns the directory that the store was opened with.
@@ -259,6 +268,9 @@ impl DiskStore {
     fn is_segment_reliable(&self, segment: &Segment) -> Result<bool> {
         if segment.may_have_unwritten_records()? {
             return Ok(false);
+        }
+        if self.is_job_handle() {
+            return Ok(self.find_job_segment(segment)?.is_some());
         }
         Ok(match segment.read_state()? {
             Some(SegmentState::Open) => true,

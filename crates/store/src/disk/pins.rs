@@ -13,6 +13,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
+use super::control::BARRIER_LOCK;
 use super::file_name::{decode_name, encode_name};
 use super::{DiskStore, PINS_DIRECTORY};
 use crate::envelope::{self, Magic};
@@ -59,6 +60,10 @@ impl DiskStore {
         let busy = || StoreError::Busy(format!("another process is changing pin {id:?}"));
         let _lock = self.lock_pin(id, REGISTRATION_TIMEOUT)?.ok_or_else(busy)?;
         let (path, record) = (self.get_pin_path(id)?, self.encode_pin(state_file)?);
+        // A running collector reads the pins one by one, and would miss chunks that move here from another.
+        if self.shared.control.is_locked(BARRIER_LOCK)? {
+            self.retain_during_scan(&state_file.read_roots()?)?;
+        }
         let file_system = &self.shared.file_system;
         if file_system.read_file(&path).is_ok_and(|existing| existing == record) {
             return self.sync_subdirectory(PINS_DIRECTORY);

@@ -44,7 +44,7 @@ const WRITES_BEFORE_MAPPING: u32 = 2048;
 pub enum SegmentState {
     /// Any process may append.
     Open = 1,
-    /// Only the bulk writer that created the segment may append, while it holds the lock.
+    /// Only the bulk writer or the job that created the segment may append, while it holds the lock.
     Sealed = 2,
     /// A sync failed, so a record that is readable may not be on disk.
     Failed = 3,
@@ -178,6 +178,11 @@ impl Segment {
     pub fn try_lock(&self) -> Result<Option<Lock>> {
         Lock::acquire(self.file.clone(), 0..1, LockMode::Exclusive, Duration::ZERO)
             .with_path("lock", &self.path)
+    }
+
+    /// Returns whether another open file has the right to append.
+    pub fn is_locked(&self) -> Result<bool> {
+        self.file.is_locked(0..1).with_path("test the lock of", &self.path)
     }
 
     /// Returns the state, or `None` if the header is unwritten or damaged.

@@ -29,13 +29,13 @@ pub struct SegmentWriter {
     buffer: Vec<u8>,
     /// The direct write in progress, which returns its buffer.
     running_write: Option<JoinHandle<io::Result<Vec<u8>>>>,
-    _lock: Lock,
+    _lock: Arc<Lock>,
 }
 
 impl SegmentWriter {
     pub fn new(
         segment: Arc<Segment>,
-        lock: Lock,
+        lock: Arc<Lock>,
         direct_file: Option<Arc<dyn File>>,
     ) -> Result<Self> {
         let file_length = segment.get_length()?.max(segment.get_data_start());

@@ -1,7 +1,8 @@
 //! The segments that one handle has open.
 //!
-//! A view only grows. Garbage collection copies live records before it removes a segment, so after
-//! a refresh the view holds every chunk that is live at that moment, for as long as it exists.
+//! Garbage collection copies live records before it removes a segment, so after a refresh the view
+//! holds every chunk that is live at that moment. It keeps them for as long as it exists, unless
+//! [`View::remove_vanished_segments`] is called.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -104,6 +105,20 @@ impl View {
             self.add_segments(&current);
             return Ok(current.into());
         }
+    }
+
+    /// Refreshes the view, and closes the segments that no longer exist.
+    pub fn remove_vanished_segments(&self) -> Result<()> {
+        // A segment that another thread adds after this may be newer than the listing.
+        let Some(known) = self.segments.read().clone() else { return Ok(()) };
+        let current = self.refresh()?;
+        let has_vanished =
+            |name| find_segment(&known, name).is_ok() && find_segment(&current, name).is_err();
+        if let Some(segments) = &mut *self.segments.write() {
+            *segments = segments.iter().filter(|it| !has_vanished(it.name)).cloned().collect();
+        }
+        // Dropping `known` closes the files, which can take long and so happens outside the lock.
+        Ok(())
     }
 
     /// Adds the segments that the view lacks. The view must have been listed, unless `segments`

@@ -9,6 +9,7 @@ mod garbage_collection;
 mod inline;
 mod interleavings;
 mod inventory;
+mod jobs;
 mod leases;
 mod processes;
 mod state_file;

@@ -253,10 +253,12 @@ impl Job {
         let mut guard = None;
         if let Some((checkpoint, _)) = &self.checkpoint {
             checkpoint.discard_uncommitted();
-            guard = Some(checkpoint.store.begin_write()?);
+            if !checkpoint.store.is_job_handle() {
+                guard = Some(checkpoint.store.begin_write()?);
+            }
         }
         persist_trees(nodes, &stage.base_trees)?;
-        if guard.is_some() && stage.base_trees.iter().any(|base| !base.is_empty()) {
+        if self.checkpoint.is_some() && stage.base_trees.iter().any(|base| !base.is_empty()) {
             nodes.get_chunk_store().sync()?;
         }
         let writers = ChunkWriters::create(&self.context, task_count)?;

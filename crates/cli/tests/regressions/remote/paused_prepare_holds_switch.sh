@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # The switch does not wait for a store whose build has made no progress for 2 minutes, here because `migrate --prepare` is paused.
-# Cause: the command keeps the waiter's lock while it builds, so each attempt of the daemon is cancelled, and
-# BuildJob::follow_mirror reports each cancelled attempt as progress. The switch then waits for 30 minutes.
 . "$(dirname "$0")/../common.sh"
 is_building() { compgen -G "store/*/migration-*.progress" >/dev/null; }
 has_read_input() { (($(awk '{ print $14 }' "/proc/$prepare_id/stat") > 30)); }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A store that builds a staged version still collects the garbage of its compactions.
-# Cause: BuildJob::advance_result holds a write guard and the lock of run_live_write for the whole build, which has no time limit.
 . "$(dirname "$0")/../common.sh"
 measure_size() { du -sk store/segments | cut -f 1; }
 is_building() { compgen -G "store/*/migration-*" >/dev/null; }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Clones of one store that migrate at the same time bring the prepared result up to date once, so they need about as much memory
 # together as one after another.
-# Cause: RunCache::apply_upgrade propagates the stored result to the final head without a lock, and publishes it only afterwards.
 . "$(dirname "$0")/../common.sh"
 require_programs /usr/bin/time
 export ANABRANCH_DAEMON=off

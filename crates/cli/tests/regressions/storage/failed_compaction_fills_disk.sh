@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A commit of 4 MB succeeds on a disk with 12 MB free, also if the daemon's compaction needs more. Needs permission to mount a tmpfs.
-# Cause: a compaction neither checks the free space nor removes what it has written after a failure, and it starts again every 5 s.
 if [ -z "${HAS_MOUNT_NAMESPACE:-}" ]; then
   unshare -m true 2>/dev/null || { echo "requires permission to create a mount namespace"; exit 77; }
   HAS_MOUNT_NAMESPACE=1 exec unshare -m bash "$0"

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # If the process that migrates a store is paused, one of the waiting clones takes over and the others reuse its result.
-# Cause: after STALL_TIMEOUT, every waiter of RunCache::get_or_compute_run runs the whole migration without the lock.
 . "$(dirname "$0")/../common.sh"
 require_programs /usr/bin/time
 export ANABRANCH_DAEMON=off

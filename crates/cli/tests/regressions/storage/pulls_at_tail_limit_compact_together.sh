@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # If several clones of a store pull at the tail's limit, here after 40 minutes without a daemon, one of them compacts.
-# Cause: MirrorWriter::append_entries compacts without the compaction lock, under a writer's lock that times out after 500 ms.
-# Another waiter then starts the same compaction every 500 ms.
 . "$(dirname "$0")/../common.sh"
 require_programs faketime strace
 is_following() { "$binary" -C agent1 pull >&2 && "$binary" -C agent1 daemon status --json | jq -e '.branches[0]' >/dev/null; }

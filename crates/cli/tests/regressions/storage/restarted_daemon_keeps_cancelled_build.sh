@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # After `remote cancel-upgrade`, a store releases the version that its daemon has built, also if the daemon was restarted meanwhile.
-# Cause: a builder discards only a result that it has created itself (`had_result`), and `gc` keeps the results of later versions.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine
 create_database "CREATE TABLE events (id INTEGER PRIMARY KEY, payload TEXT)" "$(render_series 20000) INSERT INTO events SELECT i, hex(randomblob(50)) FROM series" a

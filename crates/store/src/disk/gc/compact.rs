@@ -165,9 +165,3 @@ impl Copier<'_> {
         Ok(())
     }
 }
-
-impl Drop for Copier<'_> {
-    fn drop(&mut self) {
-        self.writer.discard_unpublished_records();
-    }
-}

@@ -1,6 +1,6 @@
 //! Garbage collection beside readers and writers, none of which it blocks.
 //!
-//! 1. **Condemn**: seal the open segments. Only these and already sealed ones can be removed, and
+//! 1. **Condemn**: seal the segments that no writer has locked. Only these can be removed, and
 //!    from now on no writer puts a chunk in them or relies on one through `contains_chunk`.
 //! 2. **Scan** the roots ([`roots`]), so that every condemned chunk that any present or future root
 //!    reaches is reachable from the result.
@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 use super::control::{COLLECTOR_LOCK, Threshold};
 use super::lease::{DEFAULT_LEASE_TIMEOUT, LeaseCollector};
 use super::segment::{Segment, SegmentState};
+use super::view::sum_segment_lengths;
 use super::{DiskStore, Usage};
 use crate::{BulkPriority, ChunkHash, ChunkStore, IoResultExt, Lock, LockMode, Result, StoreError};
 
@@ -149,12 +150,37 @@ pub struct GcReport {
     pub removed_pin_count: usize,
 }
 
+/// What a collection has left, apart from the segments that a job is still writing.
+struct RemainingBytes {
+    live_bytes: u64,
+    /// The size of the store without the writes during the collection.
+    kept_bytes: u64,
+}
+
 impl DiskStore {
     /// Returns whether the store has grown enough since the last collection, relative to its live
     /// size or to the free disk space, and no collection is running. It reads no chunk and no index.
     pub fn should_collect_garbage(&self) -> Result<bool> {
         let threshold = self.shared.control.read_threshold()?;
-        let usage = self.get_usage()?;
+        // The first test spares most calls the test of each segment's lock.
+        Ok(self.exceeds_threshold(self.get_usage()?, threshold)
+            && !self.is_collecting_garbage()?
+            && !self.is_polled_lock_held(LIVE_WRITE_LOCK)?
+            && self.exceeds_threshold(self.get_collectable_usage()?, threshold))
+    }
+
+    /// Returns the usage of the segments that a collection could condemn. The threshold refers to it.
+    fn get_collectable_usage(&self) -> Result<Usage> {
+        let mut segments = Vec::new();
+        for segment in self.view.refresh()?.iter() {
+            if !Self::is_segment_in_use(segment)? {
+                segments.push(segment.clone());
+            }
+        }
+        Ok(Usage { total_bytes: sum_segment_lengths(&segments)?, segment_count: segments.len() })
+    }
+
+    fn exceeds_threshold(&self, usage: Usage, threshold: Threshold) -> bool {
         let growth = usage.total_bytes.saturating_sub(threshold.base_byte_count);
         let is_short_of_space = || {
             let available = self.shared.file_system.get_free_bytes(self.directory());
@@ -162,35 +188,33 @@ impl DiskStore {
         };
         let max_new_segments =
             MAX_NEW_SEGMENTS.max(threshold.base_byte_count / BYTES_PER_NEW_SEGMENT);
-        let is_due = usage.total_bytes > threshold.byte_count.saturating_add(MIN_GARBAGE_BYTES)
-            || usage.segment_count as u64
-                > threshold.segment_count.saturating_add(max_new_segments)
+        usage.total_bytes > threshold.byte_count.saturating_add(MIN_GARBAGE_BYTES)
+            || usage.segment_count as u64 > threshold.segment_count.saturating_add(max_new_segments)
             || growth > MIN_GARBAGE_BYTES.max(usage.total_bytes / MIN_GROWTH_DIVISOR)
-                && is_short_of_space();
-        Ok(is_due
-            && !self.is_collecting_garbage()?
-            && !self.is_polled_lock_held(LIVE_WRITE_LOCK)?)
+                && is_short_of_space()
     }
 
     /// Calls `write`, whose chunks stay reachable and replace none. No collection is due meanwhile,
-    /// and afterwards the store counts as if the last collection had found them.
+    /// and afterwards the store counts as if the last collection had found them. That includes what others
+    /// write meanwhile, so it suits only the first write to a store.
     pub fn run_live_write<T>(&self, write: impl FnOnce() -> T) -> T {
         // After an error here, a collection only runs sooner.
         let (lock, before) = (self.try_polled_lock(LIVE_WRITE_LOCK), self.get_usage());
         let result = write();
-        if let (Ok(Some(_lock)), Ok(before)) = (lock, before) {
-            self.raise_threshold(before).ok();
+        if let (Ok(Some(_lock)), Ok(before), Ok(after)) = (lock, before, self.get_usage()) {
+            let total_bytes = after.total_bytes.saturating_sub(before.total_bytes);
+            let segment_count = after.segment_count.saturating_sub(before.segment_count);
+            self.raise_threshold(Usage { total_bytes, segment_count }).ok();
         }
         result
     }
 
-    fn raise_threshold(&self, before: Usage) -> Result<()> {
-        let (old, usage) = (self.shared.control.read_threshold()?, self.get_usage()?);
-        let growth = usage.total_bytes.saturating_sub(before.total_bytes);
-        let new_segment_count = usage.segment_count.saturating_sub(before.segment_count) as u64;
+    /// Counts the `added` segments as if the last collection had found them live.
+    pub(super) fn raise_threshold(&self, added: Usage) -> Result<()> {
+        let (old, growth) = (self.shared.control.read_threshold()?, added.total_bytes);
         self.shared.control.write_threshold(Threshold {
             byte_count: old.byte_count.saturating_add(growth + growth / 2),
-            segment_count: old.segment_count.saturating_add(new_segment_count),
+            segment_count: old.segment_count.saturating_add(added.segment_count as u64),
             base_byte_count: old.base_byte_count.saturating_add(growth),
         })
     }
@@ -236,15 +260,15 @@ impl DiskStore {
         // A view of its own, so that the caller's does not keep removed segments open.
         let (store, mut removed) = (self.reopen()?, Vec::new());
         if options.dry_run {
-            return store.run_collection(options, &mut removed);
+            return Ok(store.run_collection(options, &mut removed)?.0);
         }
         let _collector_lock = store.lock_collector(options.collector_timeout)?;
         // If this attempt fails or is killed, the next is due only after further growth.
         let threshold = store.postpone_collection(None)?;
-        let result = store.run_collection(options, &mut removed).and_then(|report| {
+        let result = store.run_collection(options, &mut removed).and_then(|(report, remaining)| {
             // A request during the collection may concern a root that it has kept.
             if store.shared.control.read_threshold()? == threshold {
-                store.postpone_collection(Some(&report))?;
+                store.postpone_collection(remaining)?;
             }
             Ok(report)
         });
@@ -260,14 +284,16 @@ impl DiskStore {
         &self,
         options: &GcOptions<'_>,
         removed: &mut Vec<Arc<Segment>>,
-    ) -> Result<GcReport> {
+    ) -> Result<(GcReport, Option<RemainingBytes>)> {
         let mut report =
             GcReport { bytes_before: self.get_usage()?.total_bytes, ..GcReport::default() };
-        let mut condemned = Vec::new();
+        let (mut condemned, mut locked) = (Vec::new(), Vec::new());
         for segment in self.view.refresh()?.iter() {
             segment.file.disable_readahead();
             if options.dry_run || self.try_seal_segment(segment)? {
                 condemned.push(segment.name);
+            } else {
+                locked.push((segment.name, segment.get_length()?));
             }
         }
         let leases = LeaseCollector::new(self, options.lease_timeout)?;
@@ -292,7 +318,7 @@ impl DiskStore {
             report.removed_segment_count = victims.len();
             report.removed_pin_count +=
                 self.list_pins()?.iter().filter(|pin| !pin.is_alive).count();
-            return Ok(report);
+            return Ok((report, None));
         }
         report.removed_pin_count += self.remove_dead_pins()?;
         if !copied.is_empty() {
@@ -303,16 +329,24 @@ impl DiskStore {
             self.compact_segments(&marks, &victims, options, &mut report, removed)?;
         }
         report.bytes_after = self.get_usage()?.total_bytes;
-        Ok(report)
+        let mut live_bytes = report.live_bytes;
+        let mut kept_bytes =
+            (report.bytes_before + report.copied_bytes).saturating_sub(report.removed_bytes);
+        for marks in &marks {
+            if Self::is_segment_in_use(&marks.segment)? {
+                let start = locked.iter().find(|(name, _)| *name == marks.segment.name);
+                live_bytes -= marks.live_bytes;
+                kept_bytes = kept_bytes.saturating_sub(start.map_or(0, |(_, length)| *length));
+            }
+        }
+        Ok((report, Some(RemainingBytes { live_bytes, kept_bytes })))
     }
 
-    fn postpone_collection(&self, report: Option<&GcReport>) -> Result<Threshold> {
-        let Usage { total_bytes, segment_count } = self.get_usage()?;
+    fn postpone_collection(&self, remaining: Option<RemainingBytes>) -> Result<Threshold> {
+        let Usage { total_bytes, segment_count } = self.get_collectable_usage()?;
         // What others have written during the collection counts as growth.
-        let (live_bytes, kept_bytes) = report.map_or((0, total_bytes), |report| {
-            let kept_bytes = report.bytes_before + report.copied_bytes;
-            (report.live_bytes, total_bytes.min(kept_bytes.saturating_sub(report.removed_bytes)))
-        });
+        let (live_bytes, kept_bytes) = remaining
+            .map_or((0, total_bytes), |it| (it.live_bytes, total_bytes.min(it.kept_bytes)));
         let threshold = Threshold {
             byte_count: (live_bytes + live_bytes / 2).max(kept_bytes + kept_bytes / 8),
             segment_count: segment_count as u64,

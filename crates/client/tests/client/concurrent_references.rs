@@ -1,6 +1,6 @@
 //! Concurrent updates of one reference leave it with a parent that one of their authors meant.
 
-use crate::scenario::run_scenario_with_migrations;
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
 
 const BOARDS: &str = "CREATE TABLE boards (project TEXT, name TEXT, PRIMARY KEY (project, name));
     CREATE TABLE cards (id INTEGER PRIMARY KEY, project TEXT, board TEXT, title TEXT,
@@ -80,4 +80,28 @@ fn action_does_not_overwrite_an_assignment_under_a_merge_rule() {
         );
         run_scenario_with_migrations(&schema, rows, &script);
     }
+}
+
+#[test]
+fn choice_discards_all_written_columns_of_a_reference() {
+    let script = "b commit UPDATE cards SET project = 'api', board = 'done', title = 'new'
+        a push INSERT INTO boards VALUES ('web', 'doing'); UPDATE cards SET board = 'doing'
+        b finish theirs => cards 1 board, cards 1 project
+        remote SELECT project, board, title FROM cards => web|doing|new";
+    run_scenario_with_migrations(BOARDS, BOARD_ROWS, script);
+}
+
+#[test]
+fn references_that_share_an_unchanged_column_are_written_and_reverted_separately() {
+    let schema = "CREATE TABLE users (tenant TEXT, name TEXT, PRIMARY KEY (tenant, name));
+        CREATE TABLE issues (id INTEGER PRIMARY KEY, tenant TEXT, owner TEXT, reviewer TEXT,
+          FOREIGN KEY (tenant, owner) REFERENCES users, FOREIGN KEY (tenant, reviewer) REFERENCES users)";
+    let rows = "INSERT INTO users VALUES ('t', 'ann'), ('t', 'bob');
+        INSERT INTO issues VALUES (1, 't', 'ann', 'ann')";
+    let script = "a push UPDATE issues SET owner = 'bob' WHERE tenant = 't'
+        b push UPDATE issues SET reviewer = 'bob' WHERE tenant = 't'
+        a revert HEAD
+        a sync
+        remote SELECT owner, reviewer FROM issues => ann|bob";
+    run_scenario(schema, rows, script);
 }

@@ -264,3 +264,38 @@ fn update_stays_with_a_row_whose_key_differs_only_at_an_intermediate_version() {
         remote SELECT name, score FROM users WHERE team = 'api' => Cy|9";
     run_scenario(SCHEMA, ROWS, script);
 }
+
+#[test]
+fn write_to_a_group_without_a_key_merges_with_a_write_to_another_group() {
+    let copy = "CREATE TABLE totals (team TEXT, total INTEGER, note TEXT, spare TEXT); \
+        INSERT INTO totals SELECT team, count(*), NULL, max(name) FROM users GROUP BY team";
+    let newer = "UPDATE totals SET note = 'checked' WHERE team = 'core'";
+    let other = "INSERT INTO users VALUES (8, 'docs', 'Di', 1)";
+    let query = "SELECT max(team) FROM totals WHERE note IS NOT NULL";
+    for later in [
+        "",
+        "; ALTER TABLE totals DROP COLUMN spare",
+        "; ALTER TABLE totals SET PRIMARY KEY (team)",
+        "; ALTER TABLE totals REKEY id FROM (team)",
+    ] {
+        let migration = format!("{copy}{later}");
+        check_orders([SCHEMA, ROWS], &migration, [other, newer, query], Some("core"));
+    }
+}
+
+#[test]
+fn rekeyed_copy_conflicts_only_with_changes_of_its_own_candidates() {
+    let migration = "CREATE TABLE copies (id INTEGER PRIMARY KEY, name TEXT, team TEXT, note TEXT); \
+        INSERT INTO copies SELECT id, name, team, NULL FROM (SELECT * FROM users); \
+        ALTER TABLE copies REKEY id FROM (name)";
+    let newer = "UPDATE copies SET note = 'checked' WHERE name = 'Ann'";
+    let query = "SELECT max(team) FROM copies WHERE note IS NOT NULL";
+    for (other, expected) in [
+        ("UPDATE users SET name = iif(id = 5, 'Cy', 'Ann') WHERE id IN (5, 7)", None),
+        ("UPDATE users SET name = 'Zoe' WHERE id = 7", Some("core")),
+        ("DELETE FROM users WHERE id = 6", Some("core")),
+        ("INSERT INTO users VALUES (8, 'web', 'Di', 1)", Some("core")),
+    ] {
+        check_orders([SCHEMA, ROWS], migration, [other, newer, query], expected);
+    }
+}

@@ -3,8 +3,8 @@
 //! The chains copy rows with and without lineage, into tables with and without a key, and then rekey or
 //! select them. The older commit precedes the upgrade or is late, and each history runs with and without an
 //! unforced retirement. Each row has an immutable token. The newer update, delete or reference must reach the
-//! row with the token that it names, or conflict. It must not conflict if the older commit only edits a cell
-//! that no migration reads.
+//! row with the token that it names, or conflict. It must not conflict if the older commit only edits another row,
+//! in a cell that no migration reads.
 
 use anabranch_client::{
     CloneRequest, ConflictPolicy, ErrorCode, MigrationSource, Result, SchemaVersion, Side,
@@ -23,7 +23,7 @@ const ROWS: &str = "INSERT INTO teams VALUES (1, 'web', NULL), (2, 'app', NULL);
     INSERT INTO items VALUES (1, 101, 1, 1, 1, NULL), (2, 102, 2, 1, 0, NULL),
       (3, 103, 3, 2, 1, NULL), (4, 104, 4, 2, 0, NULL)";
 
-const UNRELATED_WRITE: &str = "UPDATE teams SET note = 'edited'";
+const UNRELATED_WRITE: &str = "UPDATE teams SET note = 'edited' WHERE id = 2";
 
 const OLDER_WRITES: [&str; 14] = [
     UNRELATED_WRITE,
@@ -54,7 +54,8 @@ enum Order {
 enum NewerWrite {
     Update,
     Delete,
-    Reference,
+    /// A reference to the named column.
+    Reference(&'static str),
 }
 
 /// Generates the statements of the migrations.
@@ -77,12 +78,13 @@ impl ChainGenerator {
     fn generate_step(&mut self) -> String {
         self.step_count += 1;
         let (table, is_integer) = (self.table.clone(), self.id_type == Some("INTEGER"));
-        match self.random.random_range(0..12) {
+        match self.random.random_range(0..14) {
             0..4 => self.generate_copy(),
             4..7 if self.is_id_primary || self.id_type.is_none() => {
                 (self.id_type, self.is_id_primary) = (Some("UUID"), true);
                 let columns = self.choose(&["code", "code", "team, flag", "team, code", "token"]);
-                format!("ALTER TABLE {table} REKEY id FROM ({columns})")
+                let rule = if columns == "token" { "KEEP" } else { "FAIL" };
+                format!("ALTER TABLE {table} REKEY id FROM ({columns}) ON DUPLICATE {rule}")
             }
             7 if is_integer => {
                 let key = self.choose(&["code", "code + 10 * flag", "id + 1"]);
@@ -108,8 +110,36 @@ impl ChainGenerator {
                  ALTER TABLE items REKEY id FROM (team, flag)"
                     .into()
             }
+            11 if self.id_type != Some("UUID") => {
+                format!("UPDATE {table} SET code = code + 10 * flag")
+            }
+            12 if !self.has_rekeyed_teams => self.generate_replacing_copy(),
             _ => format!("CREATE TABLE unrelated_{} (id INTEGER)", self.step_count),
         }
+    }
+
+    /// Returns a copy of one row of each team by two statements, of which the later can replace the earlier.
+    fn generate_replacing_copy(&mut self) -> String {
+        let (source, table) = (self.table.clone(), format!("copies_{}", self.step_count));
+        // Two rows with lineage that collide are members of one group, which either of them continues.
+        let untraced = format!("(SELECT * FROM {source})");
+        let sources = self.choose(&[[&source, &untraced], [&untraced, &source], [&untraced; 2]]);
+        let [first, second] = sources.map(|source| {
+            format!("INTO {table} SELECT team, token, code, team, flag, NULL FROM {source}")
+        });
+        let replacement = match self.random.random_range(0..3) {
+            0 => format!("INSERT OR IGNORE {second} WHERE NOT flag"),
+            1 => format!("INSERT OR REPLACE {second} WHERE code = 2"),
+            _ => format!(
+                "DELETE FROM {table} WHERE code = 2; \
+                 INSERT {second} WHERE NOT flag AND team NOT IN (SELECT id FROM {table})"
+            ),
+        };
+        (self.table, self.id_type, self.is_id_primary) = (table.clone(), Some("INTEGER"), true);
+        format!(
+            "CREATE TABLE {table} (id INTEGER PRIMARY KEY, {COLUMNS}); \
+             INSERT {first} WHERE flag; {replacement}"
+        )
     }
 
     fn generate_copy(&mut self) -> String {
@@ -118,6 +148,7 @@ impl ChainGenerator {
             format!("{table} t"),
             format!("(SELECT * FROM {table}) t"),
             format!("(SELECT DISTINCT * FROM {table}) t"),
+            format!("(SELECT * FROM {table}) t GROUP BY t.token, t.code, t.team, t.flag"),
             format!("teams JOIN {table} t ON teams.id = t.team"),
             format!(
                 "(SELECT * FROM {table} WHERE flag UNION ALL SELECT * FROM {table} WHERE NOT flag) t"
@@ -135,7 +166,7 @@ impl ChainGenerator {
         let mut keys = vec!["t.code", "t.code + 10 * t.flag", ""];
         keys.extend((self.id_type == Some("INTEGER")).then_some(["t.id"; 2]).into_iter().flatten());
         keys.extend(
-            (index >= 5 && !self.has_rekeyed_teams).then_some(["t.team"; 3]).into_iter().flatten(),
+            (index >= 6 && !self.has_rekeyed_teams).then_some(["t.team"; 3]).into_iter().flatten(),
         );
         let key = self.choose(&keys);
         let (definition, key) = match key {
@@ -184,24 +215,35 @@ impl History {
         for &count in generator.choose(&step_counts) {
             migrations.push((0..count).map(|_| generator.generate_step()).join(";\n"));
         }
-        let mut kinds = vec![NewerWrite::Update, NewerWrite::Delete];
-        if let Some(id_type) = generator.id_type {
-            kinds.extend([NewerWrite::Reference; 2]);
+        let (table, mut children) = (generator.table.clone(), String::new());
+        let (referenced_column, column_type) = match generator.id_type {
+            Some(id_type) if generator.random.random_ratio(3, 4) => ("id", id_type),
+            _ => {
+                children = format!(";\nCREATE UNIQUE INDEX codes ON {table} (code)");
+                ("code", "INTEGER")
+            }
+        };
+        let newer_write = generator.choose(&[
+            NewerWrite::Update,
+            NewerWrite::Delete,
+            NewerWrite::Reference(referenced_column),
+        ]);
+        if matches!(newer_write, NewerWrite::Reference(_)) {
             *migrations.last_mut().unwrap() += &format!(
-                ";\nCREATE TABLE children (token INTEGER PRIMARY KEY, parent {id_type} REFERENCES {} (id))",
-                generator.table
+                "{children};\nCREATE TABLE children (token INTEGER PRIMARY KEY, \
+                 parent {column_type} REFERENCES {table} ({referenced_column}))"
             );
         }
         Self {
             migrations,
             older_write: generator.choose(&OLDER_WRITES),
-            newer_write: generator.choose(&kinds),
+            newer_write,
             order: generator.choose(&[
                 Order::BeforeUpgrade,
                 Order::BeforeNewerWrite,
                 Order::AfterNewerWrite,
             ]),
-            table: generator.table,
+            table,
         }
     }
 
@@ -218,11 +260,16 @@ impl History {
             return Ok("refused migration");
         }
         let table = &self.table;
+        if newer.query(&format!("SELECT token FROM {table} WHERE token = 101")).is_empty() {
+            return Ok("unselected row");
+        }
         newer.commit_sql(&match self.newer_write {
             NewerWrite::Update => format!("UPDATE {table} SET note = token WHERE token = 101"),
             NewerWrite::Delete => format!("DELETE FROM {table} WHERE token = 101"),
-            NewerWrite::Reference => {
-                format!("INSERT INTO children SELECT token, id FROM {table} WHERE token = 101")
+            NewerWrite::Reference(column) => {
+                format!(
+                    "INSERT INTO children SELECT token, {column} FROM {table} WHERE token = 101"
+                )
             }
         });
         older.commit_sql(self.older_write);
@@ -279,12 +326,12 @@ impl History {
     fn check_rows(&self, clone: &TestClone) -> Result<bool, String> {
         let table = &self.table;
         let tokens = clone.query(&match self.newer_write {
-            NewerWrite::Update => format!("SELECT token FROM {table} WHERE note IS NOT NULL"),
+            NewerWrite::Update => format!("SELECT token FROM {table} WHERE note = '101'"),
             NewerWrite::Delete => {
                 format!("SELECT 101 WHERE NOT EXISTS (SELECT 1 FROM {table} WHERE token = 101)")
             }
-            NewerWrite::Reference => {
-                format!("SELECT t.token FROM children JOIN {table} t ON t.id = parent")
+            NewerWrite::Reference(column) => {
+                format!("SELECT t.token FROM children JOIN {table} t ON t.{column} = parent")
             }
         });
         match tokens.as_str() {

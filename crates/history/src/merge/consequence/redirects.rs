@@ -556,13 +556,16 @@ impl RedirectFinder<'_> {
         if self.found.rows.get(old).is_some_and(|(scope, _)| *scope == RedirectScope::Writes) {
             return Ok(false);
         }
+        let ConsequenceCheck { history, before, after, .. } = self.check;
+        if old != new && history.has_untraced_copies(after, new.0, new.1.table)? {
+            return Ok(false);
+        }
         let old_sources = self.list_sources(self.check.before, old)?;
         let new_sources = self.list_sources(self.check.after, new)?;
         if old_sources.is_empty() {
             return Ok(old == new);
         }
         if new_sources.is_empty() {
-            let ConsequenceCheck { history, before, after, .. } = self.check;
             let cells = history.get_base_row(after, new.0, &new.1)?;
             return Ok(old == new
                 && (cells.is_none() || cells == history.get_base_row(before, old.0, &old.1)?));

@@ -281,6 +281,9 @@ impl<'a> PathReader<'a> {
                 None => Ok(seen == merged),
             };
         }
+        if seen != merged && history.has_untraced_copies(branch, version, merged.table)? {
+            return Ok(false);
+        }
         let key = Cells { version, row: merged.clone(), columns: Vec::new() };
         let seen_sources = origins.iter().filter(|it| it.version == version && it.target == *seen);
         let seen_sources = Vec::from_iter(seen_sources.map(|origin| &origin.source));

@@ -17,7 +17,7 @@ use crate::history::get_table;
 use crate::merge::row::RowMerger;
 use crate::merge::write_check::WriteCheck;
 use crate::stamp::Stamp;
-use crate::{Result, WriteTarget};
+use crate::{Branch, History, Result, WriteTarget};
 
 /// A table into which the migration to `version` copies rows or in which it rekeys them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -263,6 +263,24 @@ impl<'a> PossibleSources<'a> {
         let unseen = changes.filter(|it| !view(&it.stamp));
         let changed_count: Option<usize> = unseen.map(|it| it.count_members(sources, key)).sum();
         Ok(own_causes.filter(|_| changed_count.is_none_or(|count| count >= row_count)))
+    }
+}
+
+impl History {
+    /// Returns whether the migration to `version` makes copies in `table` that its lineage does not identify.
+    /// Two of them can have one source there, as when the lineage leads to a joined row.
+    pub(in crate::merge) fn has_untraced_copies(
+        &self,
+        branch: &Branch,
+        version: SchemaVersion,
+        table: TableId,
+    ) -> Result<bool> {
+        Ok(version.0 > 1
+            && self
+                .get_plan(branch, version)?
+                .get_data_flow()
+                .find_untraced_sources(table)
+                .is_some())
     }
 }
 

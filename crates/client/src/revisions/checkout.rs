@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use anabranch_base::ErrorCode;
 use anabranch_history::{
     AcceptedCommit, Branch, Commit, CommitId, Entry, EntryReference, MergeRequest,
-    SeparationOptions,
+    SeparationOptions, Upgrade,
 };
 use anabranch_mirror::{Mirror, Mirrors, MissingHistory, VersionRange, find_upgrades};
 use anabranch_store::ChunkHash;
@@ -598,15 +598,17 @@ fn merge_and_separate_selection(
     (separation, skips_guard): (Option<&SeparationOptions>, bool),
     version: SchemaVersion,
 ) -> Result<(Branch, Vec<ChunkHash>)> {
-    let (upgrades, pins) = find_upgrades(
-        &workspace.stores.mirror_store,
-        workspace.get_history(),
-        start,
-        source,
-        version,
-    )?;
-    let history = workspace.get_history().allow_repetitions();
-    let (upgrades, time) = (&upgrades[..], factory.get_time());
+    let (store, history) = (&workspace.stores.mirror_store, workspace.get_history());
+    let time = factory.get_time();
+    let found = find_upgrades(store, history, start, source, version).map_err(Error::from);
+    let (upgrades, pins) = match found {
+        Err(error) if error.get_code() == ErrorCode::Constraint => {
+            find_upgrades_after_commits(workspace, [start, source], commits, version, time)?
+                .ok_or(error)?
+        }
+        found => found?,
+    };
+    let (history, upgrades) = (history.allow_repetitions(), &upgrades[..]);
     let request = MergeRequest {
         commits,
         upgrades,
@@ -624,6 +626,36 @@ fn merge_and_separate_selection(
         Error::refuse_with_hint(ErrorCode::Conflict, message, "name a commit by its ID")
     })?;
     Ok((branch, pins))
+}
+
+/// Like [`find_upgrades`], but each migration runs on the rows with the older ones of `commits`, which can
+/// correct what it rejects in `start`. Returns `None` if those commits conflict.
+fn find_upgrades_after_commits(
+    workspace: &Workspace,
+    [start, source]: [&Branch; 2],
+    commits: &[Commit],
+    version: SchemaVersion,
+    time: i64,
+) -> Result<Option<(Vec<Upgrade>, Vec<ChunkHash>)>> {
+    let (store, history) = (&workspace.stores.mirror_store, workspace.get_history());
+    let (mut upgrades, mut pins) = (Vec::new(), Vec::new());
+    for next in (start.get_version().0 + 1..=version.0).map(SchemaVersion) {
+        let older = Vec::from_iter(commits.iter().filter(|it| it.schema_version < next).cloned());
+        let request = MergeRequest {
+            commits: &older,
+            upgrades: &upgrades,
+            time,
+            skips_guard: true,
+            ..MergeRequest::default()
+        };
+        let Ok(input) = run_merge(&history.allow_repetitions(), start, request)? else {
+            return Ok(None);
+        };
+        let found = find_upgrades(store, history, &input, source, next)?;
+        upgrades.extend(found.0);
+        pins.extend(found.1);
+    }
+    Ok(Some((upgrades, pins)))
 }
 
 fn has_id_prefix(id: CommitId, prefix: &str) -> bool {

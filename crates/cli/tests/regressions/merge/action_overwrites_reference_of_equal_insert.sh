@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Under a merge rule, a foreign key action does not overwrite the reference that a concurrent insert of the child gave another parent.
-# Cause: inserts count as equal whatever their references with a rule are (`have_same_parents`, history/src/merge/guard/equal_parents.rs),
-# and `check_concurrent_updates` compares only updates.
 # CONTROL=1 leaves out the delete.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY);

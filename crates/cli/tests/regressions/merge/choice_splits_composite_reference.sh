@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A choice that discards one column of an updated composite foreign key does not keep the other, which would lead to a third parent.
-# Cause: each referring column is an operation by itself, and `check_concurrent_updates`
-# (history/src/merge/guard/references/concurrent_updates.rs) ignores the discarded one.
 # CONTROL=1 inserts another slug, so that nothing conflicts.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE milestones (project TEXT, number INTEGER, PRIMARY KEY (project, number));

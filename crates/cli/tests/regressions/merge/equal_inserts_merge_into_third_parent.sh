@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Two inserts of one key whose composite references have merge rules do not merge into a reference that neither author meant.
-# Cause: each referring column merges by its own rule, and `check_concurrent_updates`
-# (history/src/merge/guard/references/concurrent_updates.rs) leaves out inserts.
 # CONTROL=1 writes the same references with updates.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE releases (major INTEGER, minor INTEGER, PRIMARY KEY (major, minor));

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # If a delete loses, an assignment that followed its `SET NULL` stays, also if a pull came between the two uncommitted statements.
-# Cause: a pull rebuilds the operation log with `record_links` (history/src/operation/replay.rs), which omits `is_action`.
-# `is_reassigned` (history/src/record/operations.rs) needs it.
 # CONTROL=1 leaves out that pull.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A revert of one column of a composite foreign key does not leave a reference to a parent that no author meant.
-# Cause: a statement does not write the referring columns that keep their values, and `check_concurrent_updates`
-# (history/src/merge/guard/references/concurrent_updates.rs) ignores a discarded update that a later one has built on.
 # CONTROL=1 makes the second update change both columns.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE milestones (project TEXT, number INTEGER, PRIMARY KEY (project, number));

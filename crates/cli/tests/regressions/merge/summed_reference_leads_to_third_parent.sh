@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Concurrent updates of a reference with `MERGE SUM` do not add up to a parent that neither author meant, or that column is refused.
-# Cause: `has_conflicting_updates` (history/src/merge/guard/references/concurrent_updates.rs) accepts a merged value that no update
-# has written, as if a migration had converted it.
 # CONTROL=1 uses MERGE MAX.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE levels (id INTEGER PRIMARY KEY)" "INSERT INTO levels VALUES (1), (2), (3), (4)" a

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The author of a migration deletes a row that violates its constraint, applies it, commits again and publishes everything.
 # Another clone reads the rows at that last commit, whose ancestors include the delete.
-# Cause: not located. The read runs the migration on rows that lack the delete.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE scores (id INTEGER PRIMARY KEY, score INTEGER)" "INSERT INTO scores VALUES (1, 1)" a b

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A delete conflicts with a revert that returns another row to its key, however many unrelated migrations lie between them.
-# Cause: `check_key_write` (history/src/merge/guard/older_versions.rs) does not notice that the row of version 1 has joined the equal
-# insert of version 2, if the delete is at version 3.
 # CONTROL=1 leaves out the second migration.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE tasks (id INTEGER PRIMARY KEY, title TEXT)" "" a late c

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The author of a rekey has no commit of its own. It merges origin/main, which has an update from before the upgrade and a late key
 # change of another row. The remote has accepted both, so the merge has no conflict.
-# Cause: not located. The merge blames the late key change for the new key of the updated row.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT MERGE LATEST, tag TEXT UNIQUE);

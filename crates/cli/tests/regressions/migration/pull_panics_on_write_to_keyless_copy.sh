@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # The author of a migration updates a row that it inserted into a table without a primary key, and pulls another clone's insert
 # into the source table. The pull merges both and does not panic.
-# Cause: PossibleSources::read_key_cells returns only the hidden key of such a table, but Candidates::key_columns names its other
-# columns, so SourceChange::is_changing_candidates indexes a missing entry (source_changes.rs:59).
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, state TEXT)" "INSERT INTO issues VALUES (1, 'open')" a b

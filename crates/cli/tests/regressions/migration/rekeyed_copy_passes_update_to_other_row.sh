@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # An update conflicts with a late commit that gives its row's content key to another row, also if the table was copied through a common table first.
-# Cause: for a copy without lineage, the guard watches only the inputs of the key that the INSERT gave it, and not those of the later REKEY.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT, name TEXT, role TEXT)" "INSERT INTO users VALUES (1, 'sam', 'first', NULL)" a late
 copy_sql="WITH cleaned AS (SELECT id, login, trim(name), role FROM users) INSERT INTO rebuilt SELECT * FROM cleaned"

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A reference never passes to another row whose content key a late commit changed through its parent, also after `retire-version`.
-# Cause: once the lineage is released, the guard checks only the writes to the referenced row's own source, and not those to the rows that its key comes from.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE projects (id INTEGER PRIMARY KEY, name TEXT);
   CREATE TABLE issues (id INTEGER PRIMARY KEY, project_id INTEGER REFERENCES projects, number INTEGER, title TEXT);

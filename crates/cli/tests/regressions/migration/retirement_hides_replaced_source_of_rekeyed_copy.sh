@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # An update never reaches the row that a late commit put in place of the updated one, also after both older versions are retired.
-# Cause: the guard reaches a copy without lineage (version 2) only through the lineage of the later rekey (version 3), which
-# the retirement releases. The fallback for retired versions does not cover such a copy.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (login TEXT PRIMARY KEY, name TEXT, role TEXT)" "INSERT INTO users VALUES ('sam', 'first', NULL)" a late
 publish_migration a "CREATE TABLE rebuilt (login TEXT PRIMARY KEY, name TEXT NOT NULL, role TEXT);

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # An acknowledged reference never passes to another row when a late delete makes a ranked copy select that row, also if a later
 # migration has moved the primary key away from the referenced column.
-# Cause: `is_same_row` takes both holders of the UNIQUE value for one row, because both come from one key of a copy without
-# lineage, and only the old holder's primary key is recorded as unconfirmed.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE members (id INTEGER PRIMARY KEY, team INTEGER, score INTEGER, name TEXT)" \
   "INSERT INTO members VALUES (1, 7, 5, 'first'), (2, 7, 3, 'second')" a late

@@ -7,7 +7,7 @@ mod references;
 mod replay;
 mod unrecorded;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{RowId, SchemaVersion, TableId};
 
@@ -99,12 +99,16 @@ impl History {
                 }
             }
         }
+        let inexact = recorded.remove(&INEXACT_OPERATION_INDEX).unwrap_or_default();
+        let inexact = self.group_by_connected_tables(branch, inexact)?;
+        let inexact = inexact.into_iter().map(|targets| (INEXACT_OPERATION_INDEX, targets));
         let create_operation = |(index, targets)| Operation {
             targets,
             is_recorded: index != INEXACT_OPERATION_INDEX,
             is_automatic: is_automatic_operation(index),
         };
-        let mut operations = Vec::from_iter(recorded.into_iter().map(create_operation));
+        let mut operations =
+            Vec::from_iter(recorded.into_iter().chain(inexact).map(create_operation));
         for (version, tables) in by_version {
             let schema = self.get_schema(branch, version)?;
             operations.extend(unrecorded::infer_operations(
@@ -120,6 +124,32 @@ impl History {
             targets.len() > 1 || *is_automatic
         });
         Ok(operations)
+    }
+
+    /// Divides `targets` into groups of tables that no foreign key connects with each other.
+    fn group_by_connected_tables(
+        &self,
+        branch: &Branch,
+        targets: Vec<WriteTarget>,
+    ) -> Result<Vec<Vec<WriteTarget>>> {
+        let (mut sets, mut elements) = (DisjointSets::default(), BTreeMap::new());
+        let mut find_set = |sets: &mut DisjointSets, table| {
+            let element = *elements.entry(table).or_insert_with(|| sets.add_element());
+            sets.find_root(element)
+        };
+        for version in BTreeSet::from_iter(targets.iter().map(|target| target.version)) {
+            for child in self.get_schema(branch, version)?.tables.values() {
+                for key in &child.foreign_keys {
+                    let pair = [child.id, key.parent_table].map(|it| find_set(&mut sets, it));
+                    sets.merge_sets(pair[0], pair[1]);
+                }
+            }
+        }
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for target in targets {
+            groups.entry(find_set(&mut sets, target.row.table)).or_default().push(target);
+        }
+        Ok(groups.into_values().collect())
     }
 }
 

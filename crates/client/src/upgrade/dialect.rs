@@ -23,11 +23,15 @@ pub(super) fn select_dialects(
         workspace.get_history().get_schema(workspace.get_head(), workspace.get_version())?;
     for file in &mut files {
         let mut plan = Plan::compile(&schema, file);
-        if plan.as_ref().is_err_and(|error| error.is_missing_dialect())
-            && !known_hashes.contains(&compute_chain_hash(&schema.chain_hash, file)?)
-        {
-            *file = file.with_dialect(Dialect::Translated);
-            plan = Plan::compile(&schema, file);
+        if plan.as_ref().is_err_and(|error| error.is_missing_dialect()) {
+            let translated = file.with_dialect(Dialect::Translated);
+            let earlier_hash = compute_chain_hash(&schema.chain_hash, file)?;
+            let current_hash = compute_chain_hash(&schema.chain_hash, &translated)?;
+            let known = known_hashes.iter().find(|it| [earlier_hash, current_hash].contains(it));
+            if known != Some(&earlier_hash) {
+                *file = translated;
+                plan = Plan::compile(&schema, file);
+            }
         }
         // The caller reports the error, or finds that the remote has published the file.
         match plan.or_else(|_| Plan::compile_applied(&schema, file)) {
@@ -38,17 +42,14 @@ pub(super) fn select_dialects(
     Ok(files)
 }
 
-/// Returns the chain hashes of the remote, of the clone's other branches and of its interrupted migration.
+/// Returns the chain hashes of the clone's interrupted migration, of the remote and of the clone's other
+/// branches, in that order of precedence.
 ///
 /// One that is missing only makes the clone apply another migration under the same number, which a sync
 /// reports. Errors are therefore ignored.
 fn list_known_chain_hashes(storage: &CloneStorage, workspace: &Workspace) -> Vec<ChainHash> {
     let Workspace { stores, state, .. } = workspace;
     let mut hashes = Vec::from_iter(state.migration.iter().map(|marker| marker.chain_hash));
-    for branch in workspace.read_saved_branches().unwrap_or_default().0.values() {
-        let head = stores.get_nodes().get_object::<anabranch_history::Branch>(&branch.head);
-        hashes.extend(head.iter().flat_map(|it| it.get_chain()).map(|info| info.chain_hash));
-    }
     let remote = get_migration_branch(&create_short_timeout_connections(storage), workspace);
     if let Ok(reply) = remote.and_then(|mut remote| remote.request_status(stores)) {
         hashes.extend(reply.chain.iter().map(|info| info.chain_hash));
@@ -58,6 +59,10 @@ fn list_known_chain_hashes(storage: &CloneStorage, workspace: &Workspace) -> Vec
         hashes.extend(
             read_verdicts(&stores.mirror_store, id).into_iter().flatten().map(|(hash, _)| hash),
         );
+    }
+    for branch in workspace.read_saved_branches().unwrap_or_default().0.values() {
+        let head = stores.get_nodes().get_object::<anabranch_history::Branch>(&branch.head);
+        hashes.extend(head.iter().flat_map(|it| it.get_chain()).map(|info| info.chain_hash));
     }
     hashes
 }

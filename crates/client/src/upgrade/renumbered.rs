@@ -1,4 +1,4 @@
-//! Merges the work that was kept from an aborted migration, after that migration has got another number.
+//! Merges the work that was kept from an aborted migration, after that migration has got another number or dialect.
 //!
 //! Commits name their chain of migrations, so these cannot be merged themselves. Their net change becomes
 //! one new commit instead. That is sound only for plain edits of rows which are still as their author
@@ -13,7 +13,7 @@ use anabranch_history::{
     Branch, Commit, CommitContent, CommitKind, History, LogTimeline, RowDelta, TableWrites,
     WriteKind,
 };
-use anabranch_migrate::{MigrationFile, compute_chain_hash};
+use anabranch_migrate::{Dialect, MigrationFile, compute_chain_hash};
 use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_table::{
     ChainHash, Column, Key, Row, RowChange, RowId, Schema, SchemaVersion, Snapshot, TableId,
@@ -89,7 +89,8 @@ pub(crate) fn merge_renumbered_work(
 }
 
 /// Returns the version at which `head` has the last migration of `source`, if that is unpublished and is
-/// the first in which they differ.
+/// the first in which they differ. An earlier release stores the same file without its dialect, so that
+/// can be the same version.
 fn find_new_number(
     history: &History,
     source: &Branch,
@@ -108,10 +109,10 @@ fn find_new_number(
     }
     let hash_tokens = |branch, version| -> Result<ChainHash> {
         let file = MigrationFile { version: last, ..history.get_migration(branch, version)? };
-        Ok(compute_chain_hash(&ChainHash::default(), &file)?)
+        Ok(compute_chain_hash(&ChainHash::default(), &file.with_dialect(Dialect::Translated))?)
     };
     let expected = hash_tokens(source, last)?;
-    for version in (last.0 + 1..=head.get_version().0).map(SchemaVersion) {
+    for version in (last.0..=head.get_version().0).map(SchemaVersion) {
         if hash_tokens(head, version)? == expected {
             return Ok(Some(version));
         }

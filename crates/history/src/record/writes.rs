@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_sql::{ReadColumns, ReadLog};
+use anabranch_sql::{OperationRecorder, ReadColumns, ReadLog, RowSource};
 use anabranch_table::{
     ColumnId, ForeignKey, Key, Row, RowChange, RowId, SchemaVersion, Snapshot, TableId, TableSchema,
 };
@@ -26,14 +26,38 @@ pub(super) fn record_changeset(
     edited: &Snapshot,
     reads: &ReadLog,
 ) -> Result<Option<Changeset>> {
-    match record_writes(history, branch, edited, reads)? {
-        Some(changeset) if reads.operations.is_inexact => {
-            let mut reads = reads.clone();
-            link_possible_actions(history, &edited.schema, &changeset, &mut reads.operations)?;
-            record_writes(history, branch, edited, &reads)
-        }
-        changeset => Ok(changeset),
+    if !reads.operations.is_inexact {
+        return record_writes(history, branch, edited, reads);
     }
+    let mut reads = reads.clone();
+    mark_new_keys(history, &history.get_head_at(branch, edited.schema.version)?, &mut reads)?;
+    let Some(changeset) = record_writes(history, branch, edited, &reads)? else { return Ok(None) };
+    link_possible_actions(history, &edited.schema, &changeset, &mut reads.operations)?;
+    record_writes(history, branch, edited, &reads)
+}
+
+/// Makes the new keys of rows parts of their key changes. The log of working set version 1 marks only the
+/// former key, and has the changed key columns as read under the new one. `reads` starts at `head`.
+fn mark_new_keys(history: &History, head: &Snapshot, reads: &mut ReadLog) -> Result<()> {
+    let (nodes, log) = (history.get_nodes(), &reads.operations);
+    let mut marked_tables = log.unknown_tables.clone();
+    for entry in log.list_sources(nodes) {
+        let (row, source) = entry?;
+        marked_tables.extend((source == RowSource::Unknown).then_some(row.table));
+    }
+    let mut recorder = OperationRecorder::new(nodes, log);
+    for row in reads.list_rows().filter(|row| marked_tables.contains(&row.table)) {
+        let Some(table) = head.schema.get_table(row.table) else { continue };
+        let (read, rows) = (reads.get_read_columns(&row), head.get_rows_tree(row.table));
+        if table.primary_key.iter().any(|column| read.assignment.contains(column))
+            && let RowSource::Key(source) = log.find_source(nodes, &row)?
+            && !rows.contains_key(nodes, &source)?
+        {
+            recorder.record_source(&row, &RowSource::Unknown)?;
+        }
+    }
+    reads.operations = recorder.finish()?;
+    Ok(())
 }
 
 fn record_writes(

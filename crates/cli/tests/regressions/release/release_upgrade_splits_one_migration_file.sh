@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A clone that applied a migration file with 0.2.0 delivers its commit once the same file is published after the upgrade.
-# Cause: this build stores the file with `PRAGMA anabranch_dialect = 2`, so one file has two chain hashes.
 # CONTROL=1 publishes the file before the upgrade.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}/../../96a49a3/anabranch")
 . "$(dirname "$0")/../common.sh"

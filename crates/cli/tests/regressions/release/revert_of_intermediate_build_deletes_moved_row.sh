@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # After the upgrade, `revert` undoes a commit of f550863 that moved a row and reused its key, or refuses and changes nothing.
-# Cause: that build stored the reused key as an update of the kind `KeyUpdate`, which the revert drops without listing it.
 # CONTROL=1 makes the same commit after the upgrade.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}/../../f550863/anabranch")
 . "$(dirname "$0")/../common.sh"

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # `sync --on-conflict theirs` finishes if the remote has a key exchange by 0.2.0 and a later key change of one of its rows.
-# Cause: the check of references takes the child's unchanged UNIQUE value as having passed to another row, although our writes are discarded.
 # CONTROL=1 makes the exchange after the upgrade.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}/../../96a49a3/anabranch")
 . "$(dirname "$0")/../common.sh"

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A key update that was uncommitted during the upgrade from f550863 loses a conflict whole, so the row has one key.
-# Cause: the conversion of that working set marks only the former key, so the insert of the new key is no part of the key change.
 # CONTROL=1 commits before the upgrade.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}/../../f550863/anabranch")
 . "$(dirname "$0")/../common.sh"

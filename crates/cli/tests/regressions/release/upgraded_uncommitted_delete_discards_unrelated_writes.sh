@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A conflict of one delete that was uncommitted during the upgrade from 0.2.0 discards no write to an unrelated table.
-# Cause: the converted working set is inexact, so every key change and cascade of the next commit is one operation, in all tables.
 # CONTROL=1 commits before the upgrade.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}/../../96a49a3/anabranch")
 . "$(dirname "$0")/../common.sh"

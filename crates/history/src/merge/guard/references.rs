@@ -397,6 +397,15 @@ impl ReferenceCheck<'_> {
         Ok(row.and_then(|row| select_values(table, &row, &cells.columns)))
     }
 
+    /// Returns whether the incoming commits leave the child and the parent as the log has accepted them. That
+    /// holds even if an earlier release has recorded too little to follow the parent.
+    fn is_logged_reference(&self, Reference { child, parent, .. }: &Reference) -> Result<bool> {
+        let incoming = self.read_incoming();
+        Ok(self.keys.migrated.is_none()
+            && !self.has_incoming_change(incoming.list_writes(child)?)
+            && !self.has_incoming_change(incoming.list_writes(parent)?))
+    }
+
     fn check_reference(&mut self, reference: &Reference) -> Result<()> {
         let Reference { child, parent, .. } = reference;
         if self.conflicts.len() >= self.max_conflict_count
@@ -405,6 +414,9 @@ impl ReferenceCheck<'_> {
             return Ok(());
         }
         let Some(causes) = self.find_causes(reference)? else { return Ok(()) };
+        if self.is_logged_reference(reference)? {
+            return Ok(());
+        }
         let columns = self.child.get_column_names(&child.columns);
         let (name, key) = (&self.parent.name, self.parent.format_key(&parent.row.key));
         let reason = match self.table_changes {

@@ -1,12 +1,14 @@
 //! Takes commits that a branch can never accept out of a merge, so that their descendants still are.
 //!
-//! Such a commit writes to a retired version, or to an input of an irreproducible migration, or amends such a commit. A graft
-//! replaces it, so no other commit changes its ID. That happens only while another branch keeps the
-//! commit itself.
+//! Such a commit writes to a retired version, or to an input of an irreproducible migration, or amends such a commit, or is
+//! reverted by one. A graft replaces it, so no other commit changes its ID. That happens only while another
+//! branch keeps the commit itself.
 
 use std::collections::{HashMap, HashSet};
 
-use anabranch_history::{Branch, Commit, CommitId, CommitKind, HistoryError, LogTimeline, Parent};
+use anabranch_history::{
+    AmendmentKind, Branch, Commit, CommitId, CommitKind, HistoryError, LogTimeline, Parent,
+};
 
 use super::repeated::list_unrepeated_commits;
 use crate::commit_factory::CommitFactory;
@@ -25,33 +27,53 @@ pub(crate) fn list_undeliverable_commits(
     commits: &[Commit],
 ) -> Result<Vec<(Commit, HistoryError)>> {
     let history = workspace.get_history();
-    let mut undeliverable = Vec::new();
     if commits.iter().all(|commit| history.require_deliverable(target, commit).is_ok()) {
-        return Ok(undeliverable);
+        return Ok(Vec::new());
     }
+    let missing =
+        history.list_missing_and_repeated_commits(target, &LogTimeline::default(), commits)?;
+    let missing = Vec::from_iter(missing.into_iter().map(|(commit, _)| commit));
+    let missing_ids: HashSet<_> = missing.iter().map(Commit::id).collect();
     // For each undeliverable commit, one that the target refuses by itself.
-    let mut causes = HashMap::<CommitId, Commit>::new();
-    for (commit, _) in
-        history.list_missing_and_repeated_commits(target, &LogTimeline::default(), commits)?
-    {
-        let mut result = history.require_deliverable(target, &commit);
-        // Retracting a moved row would leave the insert that the undeliverable move has retracted.
-        for amended in commit.amendments.iter().filter_map(|it| causes.get(&it.target)) {
-            result = result.and_then(|()| history.require_deliverable(target, amended));
-        }
-        match result {
-            Err(
-                cause @ (HistoryError::RetiredVersion(_)
-                | HistoryError::IrreproducibleMigration { .. }),
-            ) => {
-                let mut amended = commit.amendments.iter().filter_map(|it| causes.get(&it.target));
-                causes.insert(commit.id(), amended.next().unwrap_or(&commit).clone());
-                undeliverable.push((commit, cause));
+    let mut causes = HashMap::<CommitId, &Commit>::new();
+    for commit in &missing {
+        match history.require_deliverable(target, commit) {
+            Err(HistoryError::RetiredVersion(_) | HistoryError::IrreproducibleMigration { .. }) => {
+                causes.insert(commit.id(), commit);
             }
             result => result?,
         }
     }
-    Ok(undeliverable)
+    let mut previous_count = 0;
+    while std::mem::replace(&mut previous_count, causes.len()) != causes.len() {
+        // Retracting a moved row would leave the insert that the undeliverable move has retracted.
+        for commit in &missing {
+            if let Some(&cause) = commit.amendments.iter().find_map(|it| causes.get(&it.target)) {
+                causes.entry(commit.id()).or_insert(cause);
+            }
+        }
+        // A commit without its revert would bring the reverted writes back. Without a resolution, the
+        // conflict returns instead.
+        let is_revert = |it: &&Commit| {
+            !it.is_resolution()
+                && !it.is_resolution_part()
+                && it.message != Commit::RESOLUTION_MESSAGE
+        };
+        for revert in missing.iter().filter(is_revert) {
+            let Some(&cause) = causes.get(&revert.id()) else { continue };
+            for amendment in revert.amendments.iter().filter(|it| it.kind == AmendmentKind::Retract)
+            {
+                if missing_ids.contains(&amendment.target) {
+                    causes.entry(amendment.target).or_insert(cause);
+                }
+            }
+        }
+    }
+    let add_reason = |commit: &Commit| {
+        let reason = history.require_deliverable(target, causes.get(&commit.id())?).err()?;
+        Some((commit.clone(), reason))
+    };
+    Ok(missing.iter().filter_map(add_reason).collect())
 }
 
 /// If the clone has work that `mirror` can never accept and that no branch keeps yet, copies the

@@ -108,16 +108,13 @@ impl<'a> Exchange<'a> {
         let mut exchange = Exchange::new(&mut update, connections, remote, lock_policy)?;
         let meter = Meter::start(&exchange.remote);
         let result = operation(&mut exchange);
-        let Exchange {
-            remote, mut report, former_branch, sent_work_versions, has_seen_change, ..
-        } = exchange;
+        let Exchange { remote, mut report, former_branch, sent_work_versions, .. } = exchange;
         remote.record_contact(&mut update);
         let restored =
             former_branch.map_or(Ok(()), |it| restore_upstream(&mut update, &remote.upstream, it));
         report.has_uncommitted_changes = update.get_working_set().is_dirty();
         report.acknowledged_commits = report.acknowledged_commits.into_iter().unique().collect();
-        let has_other_work = (has_seen_change || !sent_work_versions.is_empty())
-            && list_work_versions(&update).is_ok_and(|it| it != sent_work_versions);
+        let has_other_work = list_work_versions(&update).is_ok_and(|it| it != sent_work_versions);
         let storage = update.storage.clone();
         // This error comes first: a claim whose discard is not saved is still in doubt.
         update.finish()?;

@@ -300,7 +300,7 @@ fn revert_of_a_row_that_an_undeliverable_resolution_has_moved_is_undeliverable()
         a retire 1
         b sync => version
         b finish ours => issues 1 title
-        remote SELECT count(*), (SELECT count(*) FROM events) FROM issues WHERE id = 3 => 1|2";
+        remote SELECT count(*), (SELECT count(*) FROM events) FROM issues WHERE id = 3 => 0|1";
     run_scenario(&schema, ROWS, script);
 }
 

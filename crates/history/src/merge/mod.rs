@@ -66,7 +66,6 @@ pub(crate) use self::window::visit_entries;
 use self::write_check::WriteCheck;
 pub(crate) use self::writes::WriteReader;
 use crate::base_view::LineageView;
-pub(crate) use crate::compute_copy_identity;
 use crate::effect::{BaseEffect, VersionEffect};
 pub use crate::resolve::SeparationOptions;
 use crate::stamp::{Stamp, find_heads};

@@ -12,7 +12,7 @@ use anabranch_tree::{Edit, persist_trees};
 use super::WriteReport;
 use crate::changeset::{edit_rows, read_row};
 use crate::history::get_table;
-use crate::merge::{DecodedWrite, WriteReader, compute_copy_identity, visit_entries};
+use crate::merge::{DecodedWrite, WriteReader, visit_entries};
 use crate::stamp::Stamp;
 use crate::timeline::TimelineReader;
 use crate::{
@@ -277,7 +277,7 @@ impl Reverter<'_> {
             return Ok(false);
         }
         let (version, position) = (target.version, insert.stamp.position);
-        let identity = compute_copy_identity(&target.row, insert.stamp.id);
+        let identity = insert.get_copy_identity(&target.row);
         let copy_count = self.copies.len();
         for (stamp, row) in self.writes.reader.list_copies(version, &identity, position)? {
             let key = WriteTarget::from_key(version, row.clone());

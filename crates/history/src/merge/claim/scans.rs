@@ -108,6 +108,7 @@ struct TableChanges {
     /// The changes of each row of the head, newest first.
     head_deltas: BTreeMap<Key, Vec<RowDelta>>,
     unseen_writes: Vec<(Key, RowDelta)>,
+    /// The keys that own commits and the incoming entry write.
     own_keys: BTreeSet<Key>,
     has_unlisted_own_rows: bool,
     has_unlisted_unseen_rows: bool,
@@ -116,7 +117,8 @@ struct TableChanges {
 impl MissedChanges {
     /// Entries of the log are added newest first.
     fn add_entry(&mut self, entry: &Entry, claim: &Stamp) {
-        let mut has_unseen_writes = false;
+        let (effect, mut has_unseen_writes) = (entry.get_effect(self.version), false);
+        let mut has_unseen_older_writes = false;
         for (stamp, commit) in
             entry.list_stamped_commits().filter(|(it, _)| it.position < claim.position)
         {
@@ -125,15 +127,20 @@ impl MissedChanges {
                 has_unseen_writes |= !is_own;
                 if changeset.version < self.version {
                     self.has_own_older_writes |= is_own;
-                    self.has_unseen_older_writes |= !is_own;
+                    has_unseen_older_writes |= !is_own;
                     continue;
                 }
                 for (table, writes) in &changeset.tables {
-                    self.tables.entry(*table).and_modify(|it| it.add_writes(writes, is_own));
+                    let Some(changes) = self.tables.get_mut(table) else { continue };
+                    changes.add_writes(writes, is_own);
+                    // The incoming entry has no effect yet, so only its writes tell what it changes.
+                    if let (TableWrites::Rows(writes), None) = (writes, effect) {
+                        changes.own_keys.extend(writes.iter().map(|write| write.key.clone()));
+                    }
                 }
             }
         }
-        let effect = entry.get_effect(self.version);
+        self.has_unseen_older_writes |= has_unseen_older_writes;
         for (table, key, delta) in effect.iter().flat_map(|it| it.list_head_deltas(&entry.commits))
         {
             if let Some(changes) = self.tables.get_mut(&table) {
@@ -145,7 +152,7 @@ impl MissedChanges {
             let is_replaced = matches!(head_effect, Some(TreeEffect::Replace { .. }));
             // An entry from before the upgrade has no effect at this version.
             changes.has_unlisted_unseen_rows |=
-                has_unseen_writes && (is_replaced || effect.is_none());
+                (has_unseen_writes && is_replaced) || (has_unseen_older_writes && effect.is_none());
             changes.has_unlisted_own_rows |= is_replaced;
         }
     }

@@ -87,7 +87,12 @@ impl Merging<'_> {
     /// Returns the origin of each conflict of `stop`, which `winner` is about to win.
     pub(super) fn list_origins(&self, stop: &Stop, winner: Side) -> Result<Vec<ConflictOrigin>> {
         let merge = stop.to_merge(self.update.get_history());
-        Ok(self.drafts[stop.stage].resolution.list_origins(&merge, &stop.conflicts, winner)?)
+        match self.drafts[stop.stage].resolution.list_origins(&merge, &stop.conflicts, winner) {
+            Err(error @ HistoryError::RefusedChoice(_)) => {
+                Err(self.create_refusal(error.to_string()))
+            }
+            origins => Ok(origins?),
+        }
     }
 
     /// Makes `winner` win `conflicts`, which are some or all of those of `stop`. Fails if it can win
@@ -161,6 +166,10 @@ impl Merging<'_> {
             Ok(can_win) => self.is_blocked_by_renumbering = can_win,
             Err(error) => return error,
         }
+        self.create_refusal(message)
+    }
+
+    fn create_refusal(&self, message: String) -> Error {
         let mut hint =
             "choose the other side and then repeat the write that it discards, or correct the rows with \
             `anabranch resolve --sql`".to_owned();

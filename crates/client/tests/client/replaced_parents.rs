@@ -105,7 +105,12 @@ fn sql_gives_a_child_to_the_row_that_it_has_made_of_both_inserts() {
              b resolve UPDATE comments SET issue = 7",
             "both",
         ),
-        ("commit", "b resolve DELETE FROM issues WHERE id = 8", "winner"),
+        (
+            "commit",
+            "b resolve DELETE FROM issues WHERE id = 8 => refused
+             b resolve DELETE FROM issues WHERE id = 8; UPDATE comments SET slug = 'x'",
+            "winner",
+        ),
     ];
     for ((loser, child), (command, resolution, parent)) in LOSERS.into_iter().zip(resolutions) {
         let script = format!(

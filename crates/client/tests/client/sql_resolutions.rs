@@ -396,3 +396,73 @@ fn update_does_not_bring_a_discarded_child_back_under_another_parent() {
         remote SELECT title, (SELECT count(*) FROM comments) FROM issues => new|0";
     run_scenario(schema, "INSERT INTO issues VALUES (1, 'old')", script);
 }
+
+const USERS: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE, name TEXT);
+    CREATE TABLE grants (id INTEGER PRIMARY KEY, login TEXT REFERENCES users (login))";
+const USER: &str = "INSERT INTO users VALUES (9, 'root', 'Root')";
+
+#[test]
+fn duplicate_is_renamed_together_with_its_children() {
+    let rename = "UPDATE users SET login = 'samantha' WHERE id = 2";
+    let script = format!(
+        "a push INSERT INTO users VALUES (1, 'sam', 'Samuel'); INSERT INTO grants VALUES (6, 'sam')
+         b commit INSERT INTO users VALUES (2, 'sam', 'Samantha'); INSERT INTO grants VALUES (7, 'sam')
+         b sync => conflict
+         b resolve {rename} => refused
+         b resolve DELETE FROM users WHERE id = 1 => refused
+         b resolve {rename}; UPDATE grants SET login = 'samantha' WHERE id = 7
+         b sync
+         remote SELECT grants.id, name FROM grants JOIN users USING (login) ORDER BY 1 => 6|Samuel, 7|Samantha"
+    );
+    run_scenario(USERS, USER, &script);
+}
+
+#[test]
+fn duplicate_without_children_is_renamed_beside_the_children_of_the_other_row() {
+    let script = "a push INSERT INTO users VALUES (1, 'sam', 'Samuel')
+        b commit INSERT INTO users VALUES (2, 'sam', 'Samantha'); INSERT INTO grants VALUES (7, 'sam')
+        b sync => conflict
+        b attempt INSERT INTO grants VALUES (8, 'sam') => refused
+        b resolve UPDATE users SET login = 'samuel' WHERE id = 1
+        b sync
+        remote SELECT name FROM grants JOIN users USING (login) => Samantha";
+    run_scenario(USERS, USER, script);
+}
+
+#[test]
+fn row_that_has_lost_its_key_is_neither_written_nor_referred_to() {
+    let script = "a push INSERT INTO issues (id, title) VALUES (3, 'theirs')
+        a push UPDATE issues SET owner = 'ann' WHERE id = 3
+        b commit INSERT INTO issues (id, title) VALUES (3, 'ours')
+        b sync => conflict
+        b resolve ours issues 3
+        b attempt UPDATE issues SET state = 'open' WHERE title = 'theirs' => refused
+        b attempt DELETE FROM issues WHERE title = 'theirs' => refused
+        b attempt INSERT INTO comments SELECT 1, id FROM issues WHERE title = 'theirs' => refused
+        b resolve ours
+        b sync
+        remote SELECT * FROM issues WHERE id = 3 => 3|ours|NULL|NULL";
+    run_scenario(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn assignment_that_a_newer_version_would_override_is_refused() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT, owner TEXT,
+        peak INTEGER MERGE MAX, total INTEGER MERGE SUM)";
+    for migration in ["CREATE TABLE other (id INTEGER PRIMARY KEY)", "UPDATE t SET id = id + 10"] {
+        let script = format!(
+            "a push UPDATE t SET title = 'a'
+             b commit UPDATE t SET title = 'b'
+             b apply {migration}
+             b commit UPDATE t SET owner = 'bob', peak = 50, total = total + 50
+             b pull => conflict
+             b attempt UPDATE t SET title = 'both', peak = 7 => refused
+             b attempt UPDATE t SET title = 'both', peak = 0 => refused
+             b attempt UPDATE t SET title = 'both', total = 7 => refused
+             b attempt UPDATE t SET title = 'both', owner = 'ann' => refused
+             b resolve UPDATE t SET title = 'both', total = total + 1
+             b SELECT title, owner, peak, total FROM t => both|bob|50|51"
+        );
+        run_scenario(schema, "INSERT INTO t VALUES (1, 'old', 'ann', 0, 0)", &script);
+    }
+}

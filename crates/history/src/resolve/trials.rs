@@ -222,7 +222,7 @@ impl Choice<'_> {
             trial.discard_writes(self.sides, self.get_loser(), &discards.cloned().collect_vec())?;
             let conflicts = self.run_trial(trial, open[0].1.conflict)?;
             let by_row = conflicts.iter().into_group_map_by(|it| it.rows.first());
-            let last_step = conflicts.iter().map(get_merge_step).max();
+            let distinct = conflicts.iter().unique_by(|it| (it.version, it.kind)).collect_vec();
             for (count, search) in open {
                 let Conflict { version, kind, rows, columns, .. } = search.conflict;
                 let rows = rows.iter().map(Some).chain(rows.is_empty().then_some(None));
@@ -230,7 +230,8 @@ impl Choice<'_> {
                     (other.version, other.kind) == (*version, *kind)
                         && (*kind != ConflictKind::Check || other.columns == *columns)
                 };
-                let is_stopped = last_step.is_some_and(|it| it < get_merge_step(search.conflict));
+                let is_stopped = !distinct.is_empty()
+                    && !distinct.iter().any(|it| has_reached(it, search.conflict));
                 match (is_stopped && search.needs_complete_trial)
                     || rows.filter_map(|row| by_row.get(&row)).flatten().any(is_same)
                 {
@@ -250,7 +251,7 @@ impl Choice<'_> {
             else {
                 return Ok(Vec::new());
             };
-            if conflicts.iter().any(|conflict| get_merge_step(conflict) >= get_merge_step(sought)) {
+            if conflicts.iter().any(|conflict| has_reached(conflict, sought)) {
                 return Ok(conflicts);
             }
             let rows = self.sides.merge.history.get_head_at(&branch, conflicts[0].version)?;
@@ -271,15 +272,19 @@ impl Choice<'_> {
     }
 }
 
-/// Orders conflicts as a merge finds them: it checks the writes of a version, then its constraints, and
-/// then the next migration.
-fn get_merge_step(conflict: &Conflict) -> (SchemaVersion, u8) {
-    let step = match conflict.kind {
-        ConflictKind::Unique | ConflictKind::ForeignKey | ConflictKind::Check => 1,
-        ConflictKind::Migration => 2,
-        _ => 0,
+/// Returns whether a merge that stops at `found` has come to the step that finds `sought`. It checks the
+/// writes of a version, then its constraints, its references, its moved rows, and the next migration.
+fn has_reached(found: &Conflict, sought: &Conflict) -> bool {
+    // The first and the last step that can find a conflict.
+    let get_steps = |kind| match kind {
+        ConflictKind::Unique | ConflictKind::ForeignKey | ConflictKind::Check => (1, 1),
+        ConflictKind::ReusedKey => (2, 2),
+        ConflictKind::Moved | ConflictKind::UntracedMove => (0, 3),
+        ConflictKind::Migration => (4, 4),
+        _ => (0, 0),
     };
-    (conflict.version, step)
+    (found.version, found.kind) == (sought.version, sought.kind)
+        || (found.version, get_steps(found.kind).0) >= (sought.version, get_steps(sought.kind).1)
 }
 
 /// Returns what the increment `write` adds to the cell `target`.

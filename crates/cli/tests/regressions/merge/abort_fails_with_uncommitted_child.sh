@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A clone has an uncommitted child row when it applies a migration that copies the parent table. `migrate abort` returns to the
 # previous version and keeps that row.
-# Cause: the replayed insert keeps the origin of its parent at version 2, which validate_origins rejects at version 1.
 source "$(dirname "$0")/../common.sh"
 
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);

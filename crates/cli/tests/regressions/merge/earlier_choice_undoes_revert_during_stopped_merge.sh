@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A revert that is made between two `resolve` commands stays in effect, or conflicts with the earlier choice.
-# Cause: `Merging::resume` (client/src/merging/mod.rs) keeps the choices after any later commit. The resolving commit descends from
-# the revert, so its confirmation of the reverted write supersedes it.
 # CONTROL=1 reverts before the first choice.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO issues VALUES (1, 'one'), (2, 'two')" a b

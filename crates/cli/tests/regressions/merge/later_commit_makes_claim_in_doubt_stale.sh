@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A claim in doubt is not discarded as stale because its clone has since committed to a table that the claim did not read.
-# Cause: `MissedChanges::add_entry` (history/src/merge/claim/scans.rs) takes the incoming entry, which has no effect yet, for one from
-# before an upgrade. The error names bulk or late commits that do not exist.
 # CONTROL=1 leaves out that commit.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE jobs (id INTEGER PRIMARY KEY, owner TEXT); CREATE TABLE notes (id INTEGER PRIMARY KEY)" "INSERT INTO jobs VALUES (1, NULL)" a

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # `resolve --ours` is refused, and the user follows its hint with `resolve --theirs`. The rows that another clone has pushed, which
 # no conflict names, remain.
-# Cause: Choice::search_all_writes takes an unrelated insert for the cause, and a later round of Merging::resolve_selection is refused.
-# resolve_conflicts saves the discards of the earlier rounds together with that error, and the next choice commits them.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY);

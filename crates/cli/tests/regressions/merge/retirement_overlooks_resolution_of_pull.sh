@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # `pull --on-conflict ours` discards a late commit's write, so the clone now has work at the older version. An unforced retirement
 # of that version is refused, as it is after the same choice with `resolve`, or else the clone's next sync still delivers its work.
-# Cause: an exchange reports changed work versions only if its request had some, so a pull that adds the first one reports nothing.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO t VALUES (1, 'old')" a late b

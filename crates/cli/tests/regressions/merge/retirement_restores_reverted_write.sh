@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A commit has writes of versions 1 and 2, because it includes changes that were uncommitted during the migration. It is reverted,
 # and version 1 is then retired by force. The reverted update of version 2 does not reach the remote.
-# Cause: not located. The sync lists both commits as undeliverable, but delivers the first one's newer writes without their revert.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, score INTEGER)" \

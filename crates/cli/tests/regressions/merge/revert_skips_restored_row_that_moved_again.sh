@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Reverting a revert's revert removes its `ON DUPLICATE KEEP` row again, also if the row has moved to a second ordinal since.
-# Cause: `retract_copy` (history/src/resolve/revert.rs) computes the identity from the copy's own key and commit instead of reading it
-# from the copy, so it finds no further copy.
 # CONTROL=1 leaves out the insert that moves the row again.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE events (id UUID, kind TEXT, CONTENT KEY id ON DUPLICATE KEEP)" "" a b

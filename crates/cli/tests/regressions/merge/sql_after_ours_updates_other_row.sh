@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # After `resolve --ours` has given a key to our row, `resolve --sql` does not apply an update of their row to ours.
-# Cause: the statements still run on their row. If its side cannot win, `choose_sides` (client/src/merging/statements.rs)
-# takes the other one, and `record_writes` copies the changed cells to whichever row has the key.
 # CONTROL=1 leaves out `resolve --ours`.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT, team TEXT, role TEXT)" "" a b

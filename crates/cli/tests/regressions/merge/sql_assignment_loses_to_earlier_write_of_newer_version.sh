@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A value that `resolve --sql` assigns to a cell with a merge rule replaces the writes that the clone had, also behind an unrelated migration.
-# Cause: `StatementRuns::run` (client/src/merging/statements/decisions.rs) reads the rows of the conflict's version, so the
-# assignment merges with the newer version's writes as if it were concurrent.
 # CONTROL=1 leaves out the migration.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, priority INTEGER MERGE MAX, views INTEGER NOT NULL MERGE SUM)" \

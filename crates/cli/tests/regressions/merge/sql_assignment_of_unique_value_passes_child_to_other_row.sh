@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # If `resolve --sql` assigns a referenced UNIQUE value, a concurrent child of its former holder does not pass to the new one.
-# Cause: `is_settled` (history/src/merge/guard/references/authors.rs) takes any resolving write of the parent's cell as a decision
-# on all of its children, although the cell conflict had hidden the child's conflict.
 # CONTROL=1 chooses the same value with `resolve --theirs`.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE, name TEXT);

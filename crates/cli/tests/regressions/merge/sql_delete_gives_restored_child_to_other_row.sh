@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # If a delete in `resolve --sql` chooses a side, a child whose reference that choice restores does not pass to another row.
-# Cause: the statement has run before the choice, so its cascade misses the child. `record_writes` (client/src/merging/statements.rs)
-# then records the child as assigned to the row that also has the UNIQUE value in the unchecked rows.
 # CONTROL=1 chooses the side with `resolve --theirs`.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE, name TEXT);

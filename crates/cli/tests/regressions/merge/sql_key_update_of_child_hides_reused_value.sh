@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # If `resolve --sql` gives a child another primary key, the child does not pass to the row that has taken its parent's UNIQUE value.
-# Cause: references are checked only once no write conflicts. `record_writes` (client/src/merging/statements.rs) records the moved
-# child with the parent that it has in the unchecked rows, and that write supersedes the author's.
 # CONTROL=1 leaves the child's key as it is.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE, name TEXT);

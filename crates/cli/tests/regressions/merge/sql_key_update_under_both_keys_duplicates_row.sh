@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A `resolve --sql` key update that matches a row under its old and its new key does not leave two rows.
-# Cause: `apply_choices` (client/src/merging/statements.rs) accepts a change whose result equals the chosen rows. The choice and the
-# statement have both removed the row from its discarded key, so its arrival under the third key is recorded as an insert.
 # CONTROL=1 updates only the old key.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE accounts (id INTEGER PRIMARY KEY, name TEXT, balance INTEGER)" "INSERT INTO accounts VALUES (1, 'Al', 100)" a b

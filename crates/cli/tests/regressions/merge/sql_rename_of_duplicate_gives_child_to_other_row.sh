@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # If `resolve --sql` renames one of two rows with a UNIQUE value, its child does not pass to the other, also without an action.
-# Cause: the other row still satisfies the foreign key, so `rewrite_children` (history/src/record/operations.rs) records the child as
-# assigned to it. `check_actions` (client/src/merging/statements/cascades.rs) checks only the children that an action has reached.
 # CONTROL=1 adds ON UPDATE CASCADE.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE, name TEXT);

@@ -92,7 +92,7 @@ impl IdentityCheck<'_> {
     }
 
     /// Returns the references of the edited rows that are written or whose parent is, each with whether
-    /// the reference itself is written. Fails if a written one leads to several rows.
+    /// the reference itself is written. Fails if a written one leads to no row or to several.
     fn list_affected_references(&self) -> Result<BTreeMap<ExpectedParent, bool>> {
         let (nodes, schema) = (self.merge.history.get_nodes(), &self.edited.schema);
         let mut references = BTreeMap::new();
@@ -114,7 +114,7 @@ impl IdentityCheck<'_> {
                     let holders =
                         self.edited.find_keys(nodes, parents, &key.parent_columns, &values, 2)?;
                     match holders.into_iter().at_most_one() {
-                        Ok(None) => {}
+                        Ok(None) => return Err(self.refuse_absent_parent(&row)?),
                         Ok(Some(key)) => {
                             let (child, parent) = (row.clone(), RowId { table: parents.id, key });
                             references
@@ -223,6 +223,14 @@ impl IdentityCheck<'_> {
     fn refuse_reference(&self, child: &RowId) -> Result<Error> {
         let message = format!(
             "the statements would give {} another parent than its author meant",
+            self.runs.format_row(child)?
+        );
+        Ok(Error::refuse_with_hint(ErrorCode::Usage, message, REFERENCE_HINT))
+    }
+
+    fn refuse_absent_parent(&self, child: &RowId) -> Result<Error> {
+        let message = format!(
+            "the statements write {}, whose parent is absent from the merged rows",
             self.runs.format_row(child)?
         );
         Ok(Error::refuse_with_hint(ErrorCode::Usage, message, REFERENCE_HINT))

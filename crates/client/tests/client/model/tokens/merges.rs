@@ -210,10 +210,10 @@ impl Runner {
             }
             Err(error) => {
                 self.log("refused resolve", format_args!("{command}: {error}"));
-                // A choice can succeed for the listed conflicts, and be refused for a dependent one.
-                if self.get_user().clone.list_conflicts().unwrap() == listed {
-                    return Ok(false);
-                }
+                return match self.get_user().clone.list_conflicts().unwrap() == listed {
+                    true => Ok(false),
+                    false => Err(format!("property 8, refusal that changed the merge: {command}")),
+                };
             }
         }
         outcome.winners.push(side);

@@ -41,6 +41,7 @@ mod properties;
 mod runner;
 mod schema;
 mod scope;
+mod statements;
 mod steps;
 
 use std::sync::mpsc::channel;

@@ -44,7 +44,7 @@ impl WriteCheck<'_> {
                     1,
                 )? == [parent.key.clone()];
             let changes = TableChanges { has_deletes: true, has_key_changes_or_amendments: true };
-            let check = ReferenceCheck {
+            let mut check = ReferenceCheck {
                 check: self,
                 keys,
                 paths: PathReader { rows, retired_sources, first_position },
@@ -61,6 +61,11 @@ impl WriteCheck<'_> {
                 parent: check.create_cells(parent.table, &parent.key, &foreign_key.parent_columns),
                 values,
             };
+            // That the reference was valid at the start of the window says nothing about another parent.
+            if !check.has_referenced_values(&reference)? {
+                let version_position = rows.branch.get_first_position(rows.version);
+                check.paths.first_position = first_position.min(version_position);
+            }
             if check.find_causes(&reference)?.is_some() {
                 return Ok(Some(expected));
             }
@@ -81,7 +86,7 @@ impl ReferenceCheck<'_> {
             let view = |stamp: &Stamp| stamp.position < self.paths.first_position;
             if (!older_writes.iter().any(|write| write.differs_in(&view))
                 && paths.is_unchanged(parent.clone(), &view)?)
-                || is_settled(paths, reference)?
+                || self.is_settled(paths, reference)?
             {
                 return Ok(None);
             }
@@ -91,7 +96,7 @@ impl ReferenceCheck<'_> {
         }
         for author in &authors {
             let Some(mut changes) = self.list_parent_writes(reference, author)? else { continue };
-            if !self.is_accepted(paths, child, &changes)? && !is_settled(paths, reference)? {
+            if !self.is_accepted(paths, child, &changes)? && !self.is_settled(paths, reference)? {
                 changes.retain(|write| write.differs_in(&|stamp| author.stamp.includes(stamp)));
                 let key = WriteTarget::from_key(child.version, child.row.clone());
                 let columns = [None].into_iter().chain(child.columns.iter().copied().map(Some));
@@ -115,7 +120,7 @@ impl ReferenceCheck<'_> {
         }
         paths.first_position = paths.first_position.min(version_position);
         let mut changes = paths.list_writes(parent)?;
-        if self.is_accepted(paths, child, &changes)? || is_settled(paths, reference)? {
+        if self.is_accepted(paths, child, &changes)? || self.is_settled(paths, reference)? {
             return Ok(None);
         }
         changes.retain(|it| it.target.version == parent.version && it.is_effective(&|_| true));
@@ -221,20 +226,29 @@ impl ReferenceCheck<'_> {
                 .any(|it| it.differs_in(&|stamp| log.includes(stamp)))
         }))
     }
-}
 
-/// Returns whether a commit has given the child to its present parent without writing the reference.
-fn is_settled(paths: PathReader, Reference { child, parent, .. }: &Reference) -> Result<bool> {
-    for write in paths.list_writes(parent)?.iter().rev() {
-        let view: View = &|stamp| write.stamp.includes(stamp);
-        let paths = PathReader { first_position: write.stamp.ancestors.get_prefix(), ..paths };
-        if write.has_unlisted_children
-            && write.is_effective(&|_| true)
-            && paths.is_unchanged(child.clone(), view)?
-            && paths.is_unchanged(parent.clone(), view)?
-        {
-            return Ok(true);
+    /// Returns whether a commit has given the child to its present parent without writing the reference.
+    fn is_settled(&self, paths: PathReader, reference: &Reference) -> Result<bool> {
+        let Reference { child, parent, .. } = reference;
+        for write in paths.list_writes(parent)?.iter().rev() {
+            let view: View = &|stamp| write.stamp.includes(stamp);
+            let paths = PathReader { first_position: write.stamp.ancestors.get_prefix(), ..paths };
+            if write.has_unlisted_children
+                && write.is_effective(&|_| true)
+                && paths.is_unchanged(child.clone(), view)?
+                && paths.is_unchanged(parent.clone(), view)?
+            {
+                return self.has_referenced_values(reference);
+            }
         }
+        Ok(false)
     }
-    Ok(false)
+
+    /// Only the parent of an [`ExpectedParent`] can lack the values of its reference.
+    fn has_referenced_values(&self, Reference { parent, values, .. }: &Reference) -> Result<bool> {
+        let nodes = self.check.rows.reader.nodes;
+        let row = self.check.head.get_row(nodes, parent.row.table, &parent.row.key)?;
+        Ok(row.and_then(|it| select_values(self.parent, &it, &parent.columns)).as_ref()
+            == Some(values))
+    }
 }

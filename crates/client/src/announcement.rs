@@ -8,7 +8,7 @@ use anabranch_table::SchemaVersion;
 use crate::connections::ConnectionCache;
 use crate::remote::list_work_versions;
 use crate::storage::{CloneStorage, Update};
-use crate::{Options, Result};
+use crate::{Options, Result, WriteListing};
 
 /// A command that also works offline waits only this long for the remote.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,6 +43,20 @@ pub(crate) fn finish_merge(
     if has_old_work {
         announce_if_online(&storage);
     }
+    Ok(())
+}
+
+/// Like [`finish_merge`], and keeps the listing of the merge's resolution until it is delivered.
+pub(crate) fn finish_resolution(
+    mut update: Update,
+    earlier_versions: &BTreeSet<SchemaVersion>,
+    conflict_count: usize,
+    writes: &WriteListing,
+) -> Result<()> {
+    let reservation = update.record_resolution(conflict_count, writes.clone())?;
+    let storage = update.storage.clone();
+    finish_merge(update, earlier_versions)?;
+    storage.deliver_outcomes(Vec::from_iter(reservation), false);
     Ok(())
 }
 

@@ -72,6 +72,14 @@ impl SyncReport {
     }
 }
 
+/// Returns the distinct names of the columns, and each row as an object.
+fn convert_result(ResultSet { columns, rows }: ResultSet) -> (Vec<String>, Vec<Value>) {
+    let names = make_names_distinct(columns.iter().map(|column| column.name.as_str()));
+    let convert_row = |row| json!(JsonRow(&names.iter().cloned().zip::<crate::Row>(row).collect()));
+    let rows = rows.into_iter().map(convert_row).collect();
+    (names, rows)
+}
+
 impl SettledScript {
     /// Returns the script's ID and message, and the fields that `anabranch sql --json` has for it.
     pub fn to_json(&self) -> Value {
@@ -79,15 +87,12 @@ impl SettledScript {
             let error = json!({"code": code.as_str(), "message": message});
             return json!({"id": self.id.to_string(), "message": self.message, "error": error});
         }
-        let ResultSet { columns, rows } = self.results.last().cloned().unwrap_or_default();
-        let names = make_names_distinct(columns.iter().map(|column| column.name.as_str()));
-        let convert_row =
-            |row| json!(JsonRow(&names.iter().cloned().zip::<crate::Row>(row).collect()));
+        let (names, rows) = convert_result(self.results.last().cloned().unwrap_or_default());
         json!({
             "id": self.id.to_string(),
             "message": self.message,
             "columns": names,
-            "rows": rows.into_iter().map(convert_row).collect_vec(),
+            "rows": rows,
             "changed_row_count": self.changed_row_count,
             "commit": self.commit.map(|id| id.to_string()),
         })
@@ -95,7 +100,7 @@ impl SettledScript {
 }
 
 impl SettledClaim {
-    /// Returns the claim's ID and message, and its commit or its error.
+    /// Returns the claim's ID and message, and its commit and rows or its error.
     pub fn to_json(&self) -> Value {
         let mut object = json!({"id": self.id.to_string(), "message": self.message});
         match &self.result {
@@ -104,6 +109,9 @@ impl SettledClaim {
                 let code = crate::ErrorCode::Conflict.as_str();
                 object["error"] = json!({"code": code, "message": loss.reason})
             }
+        }
+        if let Some((names, rows)) = self.result_set.clone().map(convert_result) {
+            (object["columns"], object["rows"]) = (names.into(), rows.into());
         }
         object
     }

@@ -103,7 +103,8 @@ fn print_settled_claim(claim: &SettledClaim, output: &mut Output) -> Result<()> 
         Ok(None) => "matched no row".to_owned(),
         Err(loss) => format!("was discarded: {}", loss.reason),
     };
-    output.print_line(format_args!("The claim {:?} {outcome} (ID {})", claim.message, claim.id))
+    output.print_line(format_args!("The claim {:?} {outcome} (ID {})", claim.message, claim.id))?;
+    print_result_tables(output, claim.result_set.as_slice())
 }
 
 fn print_settled_script(script: &SettledScript, output: &mut Output) -> Result<()> {

@@ -41,7 +41,7 @@ pub(crate) use self::undeliverable::{
 };
 pub(crate) use self::widening::{merge_into_state, widen_branch};
 pub use self::write_listing::{AcceptedLoss, ListedWrite, WriteListing};
-use crate::announcement::finish_merge;
+use crate::announcement::{finish_merge, finish_resolution};
 use crate::commit_factory::{CommitFactory, Signature};
 use crate::connections::ConnectionCache;
 use crate::remote::list_work_versions;
@@ -298,7 +298,12 @@ pub(crate) fn merge_revision(
     if result.as_ref().is_ok_and(|report| report.merged_commit_count == 0) {
         require_complete_merge(&update, revision, &checkout.state)?;
     }
-    finish_merge(update, &work_versions)?;
+    match &result {
+        Ok(MergeReport { resolved_conflict_count, writes, .. }) => {
+            finish_resolution(update, &work_versions, *resolved_conflict_count, writes)?
+        }
+        Err(_) => finish_merge(update, &work_versions)?,
+    }
     result
 }
 

@@ -1,17 +1,17 @@
 //! Continues a stopped merge with a user's choice.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{CommitId, Conflict, ConflictOrigin, History};
-use anabranch_table::RowId;
+use anabranch_table::{RowId, SchemaVersion};
 
 use super::attempt::Attempt;
 use super::report::ListedConflicts;
 use super::statements::check_earlier_statements;
 use super::stop::Stop;
 use super::{Merging, Side, WriteListing};
-use crate::announcement::finish_merge;
+use crate::announcement::finish_resolution;
 use crate::connections::ConnectionCache;
 use crate::remote::list_work_versions;
 use crate::storage::{CloneStorage, Update};
@@ -48,7 +48,7 @@ pub(crate) fn resolve_conflicts(
     let (listed, renumbers_inserts) = (ListedConflicts::new(&reports), merging.renumbers_inserts);
     let selection = Selection { side, listed, table, keys, renumbers_inserts };
     let report = merging.resolve_selection(&selection)?;
-    finish_merge(update, &work_versions).map(|()| report)
+    finish_step(update, &work_versions, report)
 }
 
 /// Implements [`crate::Repository::resolve_with_sql`].
@@ -72,7 +72,17 @@ pub(crate) fn resolve_with_sql(
         attempt = merging.fetch_and_retry(Merging::attempt_merge)?;
     }
     let report = merging.finish_attempt(&attempt, resolved_count)?;
-    finish_merge(update, &work_versions).map(|()| report)
+    finish_step(update, &work_versions, report)
+}
+
+/// Saves the step that has `report`. Only the last step of a merge has a listing to keep.
+fn finish_step(
+    update: Update,
+    work_versions: &BTreeSet<SchemaVersion>,
+    report: ResolveReport,
+) -> Result<ResolveReport> {
+    let conflict_count = if report.remaining_count == 0 { report.resolved_count } else { 0 };
+    finish_resolution(update, work_versions, conflict_count, &report.writes).map(|()| report)
 }
 
 /// The conflicts that one call of `resolve` decides.

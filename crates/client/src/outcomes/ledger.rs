@@ -50,6 +50,10 @@ impl Workspace {
         Ok(object.transpose()?.unwrap_or_default())
     }
 
+    pub(super) fn list_settled_tickets(&self) -> Result<impl Iterator<Item = Ticket> + use<>> {
+        Ok(self.read_ledger()?.0.into_iter().map(|entry| entry.ticket))
+    }
+
     fn set_ledger(&mut self, ledger: &Ledger) -> Result<()> {
         let references = Vec::from_iter(ledger.0.iter().map(|entry| entry.object));
         let put_object = || self.stores.get_nodes().put_object(ledger, &references);

@@ -6,6 +6,7 @@
 //!    file is not synced, so a power loss can repeat a report.
 //! 4. The next state write removes the records that have a receipt.
 
+mod handover;
 mod ledger;
 mod receipts;
 mod report;
@@ -17,11 +18,12 @@ use anabranch_history::CommitId;
 use anabranch_protocol::ScriptOutcome;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::handover::wait_for_earlier_sessions;
 pub use self::receipts::Receipt;
 pub(crate) use self::report::deliver_report;
 pub use self::requester::Reservation;
 pub(crate) use self::requester::{Requester, Ticket};
-use crate::{Error, WriteListing};
+use crate::{Error, ResultSet, WriteListing};
 
 /// Identifies the outcome of a claim, a script or a resolution. A repeated report has the same ID.
 #[derive(
@@ -38,10 +40,20 @@ impl fmt::Display for OutcomeId {
 /// The contents of a record. Append only.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Outcome {
-    Resolution { conflict_count: usize, writes: WriteListing },
+    Resolution {
+        conflict_count: usize,
+        writes: WriteListing,
+    },
     DroppedRows(Vec<String>),
-    Claim { message: String, result: Result<Option<CommitId>, ClaimLoss> },
-    Script { message: String, outcome: ScriptOutcome },
+    Claim {
+        message: String,
+        result: Result<Option<CommitId>, ClaimLoss>,
+        result_set: Option<ResultSet>,
+    },
+    Script {
+        message: String,
+        outcome: ScriptOutcome,
+    },
 }
 
 /// Which records an operation reports. Each scope includes the earlier ones.
@@ -100,4 +112,6 @@ pub struct SettledClaim {
     pub message: String,
     /// The acknowledged commit, unless the claim matched no row, or else why it was discarded.
     pub result: Result<Option<CommitId>, ClaimLoss>,
+    /// The last result of an acknowledged claim, if it has one of at most 64 KiB.
+    pub result_set: Option<ResultSet>,
 }

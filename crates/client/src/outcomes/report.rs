@@ -18,9 +18,9 @@ impl SyncReport {
                     continue;
                 }
                 Outcome::DroppedRows(rows) => self.dropped_rows.extend(rows),
-                Outcome::Claim { message, result } => {
+                Outcome::Claim { message, result, result_set } => {
                     self.acknowledged_commits.extend(result.iter().flatten());
-                    self.settled_claims.push(SettledClaim { id, message, result });
+                    self.settled_claims.push(SettledClaim { id, message, result, result_set });
                 }
                 Outcome::Script { message, outcome } => {
                     let script = SettledScript::new(id, message, outcome);
@@ -59,7 +59,7 @@ impl SyncReport {
 
     /// Returns the error for the newest of the settled claims, if that was discarded.
     fn take_claim_error(&mut self, storage: &CloneStorage) -> Option<Error> {
-        let SettledClaim { id, message, result } = self.settled_claims.last()?;
+        let SettledClaim { id, message, result, .. } = self.settled_claims.last()?;
         let loss = result.as_ref().err()?;
         let reason = format!("{}; its message is {message:?} and its ID {id}", loss.reason);
         let reservations = self.other_reservations.extract_if(.., |it| it.get_id() == *id);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 
 use anabranch_store::Lock;
@@ -49,6 +50,8 @@ pub(crate) struct Requester {
     owner: Owner,
     /// The clone's number of tickets when the session began.
     first_sequence: u64,
+    /// Whether a sync of the session has waited for the earlier ones to close.
+    pub(super) has_waited: AtomicBool,
     /// Whether the caller confirms each delivery with a [`Receipt`].
     defers_receipts: bool,
     /// The locks of a session's undelivered records, by sequence and ID.
@@ -62,6 +65,7 @@ impl Requester {
         Self {
             owner: Owner::Command,
             first_sequence: 0,
+            has_waited: AtomicBool::new(false),
             defers_receipts,
             retained_locks: Mutex::default(),
             returned: Mutex::default(),

@@ -26,6 +26,8 @@ pub(crate) struct Claim {
     /// The local tables before and after the claim's statements.
     pub local_tables: [LocalTables; 2],
     pub ticket: Ticket,
+    /// Its last result, unless that is too long.
+    pub result_set: Option<crate::ResultSet>,
 }
 
 impl Claim {
@@ -51,7 +53,7 @@ impl Record for Claim {
         };
         let seed = commit.id().0.first_chunk().copied().map_or(0, u64::from_be_bytes);
         let ticket = Ticket::from_older_record(seed, 0);
-        Ok(Self { stashed, commit, guard, local_tables, ticket })
+        Ok(Self { stashed, commit, guard, local_tables, ticket, result_set: None })
     }
 }
 
@@ -74,7 +76,9 @@ impl Workspace {
     pub(crate) fn settle_claim(&mut self, claim: &Claim, loss: Option<ClaimLoss>) -> Result<()> {
         let commit = claim.guard.has_matched_rows.then(|| claim.commit.id());
         let (message, result) = (claim.commit.message.clone(), loss.map_or(Ok(commit), Err));
-        self.record_outcomes([(claim.ticket.clone(), Outcome::Claim { message, result })])?;
+        let result_set = claim.result_set.clone().filter(|_| result.is_ok());
+        let outcome = Outcome::Claim { message, result, result_set };
+        self.record_outcomes([(claim.ticket.clone(), outcome)])?;
         self.state.delivery.claim_in_doubt = None;
         Ok(())
     }

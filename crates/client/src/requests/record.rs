@@ -123,6 +123,16 @@ impl Update {
         Ok(requests)
     }
 
+    /// Returns the ticket of each recorded script, and whether its request is running.
+    pub(crate) fn list_script_tickets(&self) -> Result<Vec<(Ticket, bool)>> {
+        let (in_doubt, mut tickets) = (self.list_requests_in_doubt()?, Vec::new());
+        for (slot, request) in self.read_requests()?.0 {
+            let is_running = in_doubt.iter().all(|(other, _)| *other != slot);
+            tickets.extend(request.tickets.into_iter().map(|ticket| (ticket, is_running)));
+        }
+        Ok(tickets)
+    }
+
     pub(crate) fn require_no_request_in_doubt(&self) -> Result<()> {
         if self.list_requests_in_doubt()?.is_empty() {
             return Ok(());

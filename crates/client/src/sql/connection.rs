@@ -12,6 +12,7 @@ use anabranch_table::{ChainHash, ColumnType, SchemaVersion, Snapshot, TableId, V
 
 use parking_lot::Mutex;
 
+use super::claim_result::CopyingSink;
 use super::commit_mode::{CommitSettings, MESSAGE_SETTING, MODE_SETTING};
 use super::procedures::{Call, describe_partial_effect, explain_error, has_side_effects};
 use super::system_tables::register_system_tables;
@@ -555,6 +556,12 @@ impl Connection {
                 let _scope = (self.revision_rows.is_none())
                     .then(|| super::tracing::begin_tracing(workspace, statements, parameters));
                 let before = is_write(statement).then(|| transaction.rows.snapshot.clone());
+                let copies_result = transaction.is_claim_script
+                    || is_write(statement) && self.commit_settings.mode == crate::CommitMode::Claim;
+                let sink: &mut dyn RowSink = match copies_result {
+                    true => &mut CopyingSink::new(sink, &mut transaction.claim_result),
+                    false => sink,
+                };
                 let result =
                     self.engine.execute(&mut transaction.rows, statement, parameters, sink);
                 transaction.finish_statement();

@@ -4,6 +4,7 @@
 //! a script that writes holds the clone's lock, and so never conflicts. An explicit transaction
 //! takes the lock only to commit, and fails if another one has changed a row that it changed.
 
+mod claim_result;
 mod commit_mode;
 mod concurrent_changes;
 mod connection;

@@ -149,7 +149,8 @@ impl Connection {
     ) -> Result<ScriptReport> {
         let (mut first_row_counts, mut rerun_count) = (None, 0);
         loop {
-            let transaction = self.begin_script(true)?;
+            let mut transaction = self.begin_script(true)?;
+            transaction.is_claim_script = true;
             transaction.require_claimable(&self.connections)?;
             let row_counts = self.run_script(transaction, statements, options, sink);
             let result = row_counts.and_then(|row_counts| {

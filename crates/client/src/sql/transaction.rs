@@ -46,6 +46,10 @@ pub(crate) struct OpenTransaction {
     pub is_used: bool,
     /// Whether any write of another transaction conflicts with a write of this one.
     pub is_serializable: bool,
+    /// Whether it runs a script that ends as a claim.
+    pub is_claim_script: bool,
+    /// The last result of that script, or of a write with `commit_mode = claim`.
+    pub claim_result: Option<crate::ResultSet>,
     /// Whether the edits in `rows` are those of another transaction.
     is_fork: bool,
 }
@@ -56,6 +60,7 @@ struct Savepoint {
     snapshot: Snapshot,
     reads: ReadLog,
     unchanged_row_count: usize,
+    claim_result: Option<crate::ResultSet>,
 }
 
 impl OpenTransaction {
@@ -98,6 +103,8 @@ impl OpenTransaction {
             rows,
             update: None,
             guards: Vec::new(),
+            is_claim_script: false,
+            claim_result: None,
             savepoints: Vec::new(),
             interrupt: InterruptHandle::default(),
             concurrent_changes: None,
@@ -322,13 +329,13 @@ impl OpenTransaction {
         self.require_claimable(connections)?;
         self.rows.collect_fork_reads();
         let read_set = self.rows.read_set.take().ok_or(Error::ReadOnlyTransaction)?;
-        let matches = self.rows.reads.clone();
+        let (matches, result) = (self.rows.reads.clone(), self.claim_result.take());
         let head = self.start.get_head().get_tip();
         let (update, edited) = self.into_parts()?;
         if update.get_head().get_tip() != head {
             return Err(Error::refuse(ErrorCode::Usage, "a claim cannot contain another commit"));
         }
-        update.push_as_claim(connections, edited, &matches, read_set, message)
+        update.push_as_claim(connections, edited, &matches, read_set, message, result)
     }
 
     pub fn commit(mut self) -> Result<()> {
@@ -350,6 +357,7 @@ impl OpenTransaction {
             (Arc::clone(&self.start), self.rows.snapshot.clone(), self.rows.reads.clone());
         self.savepoints.push(Savepoint {
             name: name.to_owned(),
+            claim_result: self.claim_result.clone(),
             start,
             snapshot,
             reads,
@@ -372,6 +380,7 @@ impl OpenTransaction {
         let index = self.find_savepoint(name)?;
         self.savepoints.truncate(index + 1);
         let Savepoint { start, snapshot, reads, unchanged_row_count, .. } = &self.savepoints[index];
+        self.claim_result.clone_from(&self.savepoints[index].claim_result);
         if let Some(unchanged) = &mut self.rows.unchanged_rows {
             unchanged.rows.truncate(*unchanged_row_count);
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anabranch_base::ErrorCode;
 use anabranch_history::{ClaimGuard, CommitId, CommitKind, ConflictKind, EntryReference};
 use anabranch_protocol::PushStatus;
-use anabranch_sql::{ReadLog, ReadSet};
+use anabranch_sql::{ReadLog, ReadSet, ResultSet};
 
 use super::batches::{PushPlan, push_batches};
 use super::exchange::{Exchange, Interruption, LockPolicy, StepResult};
@@ -39,6 +39,7 @@ impl Update {
         matches: &ReadLog,
         read_set: ReadSet,
         message: &str,
+        result_set: Option<ResultSet>,
     ) -> Result<(Option<CommitId>, SyncReport)> {
         check_message_length(message)?;
         let content = CommitFactory::new(self.storage.get_options()).describe_commit(
@@ -61,6 +62,7 @@ impl Update {
         let (storage, reservation) = (self.storage.clone(), self.storage.reserve_outcome()?);
         let claim = Claim {
             ticket: reservation.issue_ticket(&mut self.state),
+            result_set,
             stashed,
             commit,
             guard,

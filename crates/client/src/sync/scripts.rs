@@ -13,7 +13,7 @@ use super::round_trip::{FetchedMirror, PullTarget, ReceivedReply, make_round_tri
 use super::upstream::Attachment;
 use super::{PushOptions, push_or_stop};
 use crate::connections::ConnectionCache;
-use crate::outcomes::ReportScope;
+use crate::outcomes::{ReportScope, wait_for_earlier_sessions};
 use crate::remote::{create_identity, require_same_version};
 use crate::requests::{FinishedScript, RecordedRequest, ScriptBatch, lock_settlements, lock_slot};
 use crate::sql::require_branch;
@@ -254,6 +254,7 @@ pub(super) fn settle_request(
     connections: &ConnectionCache,
     sync: impl FnOnce(Update) -> Result<SyncReport>,
 ) -> Result<SyncReport> {
+    let update = wait_for_earlier_sessions(update)?;
     if update.state.delivery.request_in_doubt.is_none() {
         return sync(update);
     }

@@ -156,6 +156,28 @@ fn undelivered_resolution_is_reported_again_with_its_id() {
 }
 
 #[test]
+fn undelivered_listing_of_resolve_or_merge_is_reported_by_the_next_sync() {
+    for is_merge in [false, true] {
+        let remote = Remote::start_tracker();
+        let (clone, other) = (create_clone(&remote), remote.create_clone("other"));
+        other.commit_sql("UPDATE issues SET title = 'theirs' WHERE id = 'a'");
+        other.sync();
+        clone.commit_sql("UPDATE issues SET title = 'ours' WHERE id = 'a'");
+        let options = Options { defers_receipts: true, ..remote.get_options() };
+        let command = remote.open_clone("clone", options);
+        let writes = if is_merge {
+            command.merge("origin/main", ConflictPolicy::Choose(Side::Ours)).unwrap().writes
+        } else {
+            assert_fails(clone.try_sync(), ErrorCode::Conflict);
+            command.resolve(Side::Ours, None, &[]).unwrap().writes
+        };
+        drop(command);
+        assert_eq!((writes.discarded.len(), clone.sync().writes), (1, writes));
+        assert!(clone.sync().outcome_ids.is_empty());
+    }
+}
+
+#[test]
 fn number_of_records_is_bounded_and_an_open_session_keeps_its_own() {
     const MAX_RECORD_COUNT: usize = 1024;
     let remote = Remote::start_tracker();

@@ -24,6 +24,10 @@ static VARYING_PATTERNS: LazyLock<Vec<(Regex, &str)>> = LazyLock::new(|| {
         (r"anb_[0-9a-f]{64}", "TOKEN"),
         (r"\b[0-9a-f]{64}\b", "HASH"),
         (r"(^|[^-0-9a-z])[0-9a-f]{12}\b", "${1}SHORT_HASH"),
+        (
+            r#"("outcome_ids":\["|"id":"|ID |outcome is |resolution is )[0-9a-f]{16}\b"#,
+            "${1}OUTCOME_ID",
+        ),
         (r"20(2[6-9]|[3-9][0-9])-[0-9-]{5}T[0-9:.]{15}Z", "TIME"),
         (r"\.tmp\w{6}", "SANDBOX_NAME"),
         (r"127(\.[0-9]+){3}:[0-9]+", "ADDRESS"),

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # `sql --sync --on-conflict ours --format csv` names the acknowledged write that it discards, on stdout or stderr.
-# Cause: run (cli/src/commands/sql/mod.rs) returns before print_sync_report unless the format is `table`. CONTROL=1 uses that format.
+# CONTROL=1 uses the format `table`.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO issues VALUES (1, 'old')" a b
 push_sql a "UPDATE issues SET title = 'from a'"

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The result of a script in doubt is printed once, also if `sql --sync --format csv` is the first command that reaches the remote.
-# Cause: run (cli/src/commands/sql/mod.rs) returns before print_sync_report unless the format is `table`, but the request is settled.
 # CONTROL=1 uses the format `table`.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id TEXT PRIMARY KEY, owner TEXT); CREATE TABLE comments (body TEXT)" \

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # One `fdatasync` of `sql --on-remote` fails. The agent follows the manual: it runs `sync`, and repeats the command only if no
 # result was printed. It then owns one issue, and knows which.
-# Cause: the state write that removes the request's record is visible although its `fdatasync` failed, and the error drops the result.
 source "$(dirname "$0")/../common.sh"
 require_programs strace
 take="UPDATE issues SET owner = 'ada' WHERE id = (SELECT min(id) FROM issues WHERE owner IS NULL) RETURNING id"

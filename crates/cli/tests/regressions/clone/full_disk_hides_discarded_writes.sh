@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A sync has stored the resolution of a conflict, and its disk then accepts no more writes. That sync or the next one lists
 # the acknowledged write of the other clone that the resolution discards.
-# Cause: the error of the last state write replaces the error that lists the discarded writes.
 script_directory=$(realpath "$(dirname "$0")")
 source "$(dirname "$0")/../common.sh"
 require_programs python3 prlimit

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # After a command with `--on-remote` is killed, either the next sync prints its result or the script has not run.
 # An agent that follows the table of exit statuses therefore takes one issue.
-# Cause: the state write of the pull also removes the recorded request, before the command prints the result.
 . "$(dirname "$0")/../common.sh"
 require_programs strace
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT)" "INSERT INTO issues VALUES (1, NULL), (2, NULL)" a

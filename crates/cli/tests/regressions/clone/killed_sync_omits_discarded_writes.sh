@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A write that a resolution discards is listed by the sync, or by the next one if that sync is killed before it prints.
-# Cause: the sync removes its record of unreported pushes in the state write that precedes its output.
 . "$(dirname "$0")/../common.sh"
 require_programs strace
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" "INSERT INTO t VALUES (1, 'old')" a b

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # If `sql --sync` fails because an earlier claim in doubt was lost, the command of its hint delivers the new commit.
-# Cause: describe_sync_failure (cli/src/commands/sql/mod.rs) keeps the lost claim's hint, which names `pull`. CONTROL=1 leaves out the claim.
+# CONTROL=1 leaves out the claim.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT)" "INSERT INTO issues (id) VALUES (1)" a b
 stop_nodes TERM 1

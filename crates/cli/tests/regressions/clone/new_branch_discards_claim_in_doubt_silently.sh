@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A claim is in doubt, and another clone takes its row. If the clone creates a branch before it syncs, one of those two commands
 # fails or says that the claim was discarded.
-# Cause: creating a branch settles the claim as lost and forgets it, and nothing reports that.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT)" "INSERT INTO issues VALUES (1, NULL)" a b

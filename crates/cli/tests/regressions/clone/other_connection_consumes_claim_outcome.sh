@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # After 08007 with commit_mode = claim, the claimant's anabranch_sync() fails if the claim is lost. That also holds if another
 # connection has written with commit_mode = sync meanwhile, whose automatic sync has no reader for the outcome.
-# Cause: sync_transaction settles the clone's claim in doubt and reports its loss to the other connection. The claimant's sync
-# then succeeds and acknowledges a commit, exactly as after a claim that has won.
 # CONTROL=1 leaves out the other connection.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import psycopg" 2>/dev/null || { echo "requires psycopg; set PYTHON"; exit 77; }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # After 08007 with commit_mode = remote, an agent that runs anabranch_sync(), and repeats its write only if that has no
 # settled_scripts, applies the write once. That also holds if another agent on the same `serve` syncs first, as its hint says.
-# Cause: a request in doubt belongs to the clone, so the first sync of any connection reports it and removes its record.
 # CONTROL=1 leaves out the other agent.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import psycopg" 2>/dev/null || { echo "requires psycopg; set PYTHON"; exit 77; }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A late row that ON DUPLICATE COLLAPSE drops is listed, also if `sql --on-remote` pushes its commit.
-# Cause: run (cli/src/commands/sql/mod.rs) prints report.push only with --json. CONTROL=1 syncs first.
+# CONTROL=1 syncs first.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE labels (id INTEGER PRIMARY KEY, name TEXT, note TEXT); CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT)" \
   "INSERT INTO issues (id) VALUES (1)" a b

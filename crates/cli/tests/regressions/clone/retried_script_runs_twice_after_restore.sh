@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A script does not run again if its command retries the request after a restore, and `push --recover` has returned its commit.
-# Cause: the retries of one command keep `is_repeated: false`, so the remote ignores that it may have lost the request's record.
 # CONTROL=1 takes the backup after the script has run.
 script_directory=$(realpath "$(dirname "$0")")
 . "$(dirname "$0")/../common.sh"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # If a local script does not meet --expect-rows, the error names no claim and suggests no pull in a database without a remote.
-# Cause: require_row_count (client/src/sql/script.rs) returns ClaimLost for every script. CONTROL=1 expects the actual row count.
+# CONTROL=1 expects the actual row count.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT)" "INSERT INTO issues (id) VALUES (1), (2)"
 row_count=1; [ -z "${CONTROL:-}" ] || row_count=2

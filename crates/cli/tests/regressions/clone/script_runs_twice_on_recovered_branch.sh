@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A script whose reply was lost does not run again after `push --recover` has created its branch again with the script's commit.
-# Cause: a recovered branch has its former ID but an empty request table without a restored index, so the request counts as new.
 # CONTROL=1 takes the backup after the branch exists.
 script_directory=$(realpath "$(dirname "$0")")
 . "$(dirname "$0")/../common.sh"

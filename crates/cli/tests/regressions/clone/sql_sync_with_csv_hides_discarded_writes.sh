@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # `sql --sync --on-conflict` names the writes that it discards, on stdout or stderr, also with `--format csv`.
-# Cause: `sql` returns before it prints the report of its sync unless the format is `table`, and the clone then counts it as reported.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT)" "INSERT INTO issues VALUES (1, NULL)" a b
 push_sql b "UPDATE issues SET owner = 'bob'"

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # `sql --sync --on-conflict ours --format csv` discards another clone's acknowledged write. That command, on either stream, or the
 # next sync lists it.
-# Cause: `sql` returns before it prints the sync's report unless the format is `table`, and the report counts as delivered.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO issues VALUES (1, 'old')" a b

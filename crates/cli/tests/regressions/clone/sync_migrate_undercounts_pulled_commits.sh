@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The pulled_commit_count of `sync --migrate` includes the commits between two upgrades.
-# Cause: migrate_and_sync (client/src/sync/migration.rs) does not count what migrate_from_remote pulls. CONTROL=1 leaves out the second upgrade.
+# CONTROL=1 leaves out the second upgrade.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY)" "INSERT INTO issues VALUES (1)" a b
 publish_migration a "ALTER TABLE issues ADD COLUMN title TEXT"

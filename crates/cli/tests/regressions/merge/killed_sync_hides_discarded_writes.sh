@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# If a sync is killed after it has stored a resolution, the next sync lists the discarded write. Cause: only the output of the
-# command that resolves has the list. CONTROL=1 does not kill it.
+# If a sync is killed after it has stored a resolution, the next sync lists the discarded write.
+# CONTROL=1 does not kill it.
 . "$(dirname "$0")/../common.sh"
 require_programs strace
 export ANABRANCH_DAEMON=off

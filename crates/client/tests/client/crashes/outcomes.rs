@@ -4,7 +4,9 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anabranch_client::{ConflictPolicy, Error, Options, OutcomeId, Repository, Result, Side};
+use anabranch_client::{
+    ConflictPolicy, Error, Options, OutcomeId, Repository, Result, ResultSet, ScriptOptions, Side,
+};
 
 use super::host::{Fault, Host, INITIAL_SEED, NEIGHBOR, VICTIM};
 use super::push_from_neighbor;
@@ -12,7 +14,8 @@ use crate::remote_scripts::{TAKE_ISSUE, describe_outcome};
 use crate::support::{INCREMENT, TRACKER_ROWS, TestClone, format_rows, run_with_both_stores};
 
 const THEIRS: ConflictPolicy = ConflictPolicy::Choose(Side::Theirs);
-const CLAIM: &str = "UPDATE issues SET assignee = 'ada' WHERE id = 'a' AND assignee IS NULL";
+const CLAIM: &str =
+    "UPDATE issues SET assignee = 'ada' WHERE id = 'a' AND assignee IS NULL RETURNING id";
 
 /// What an agent has read, each with the ID of its outcome.
 type Reports = BTreeSet<(Vec<OutcomeId>, String)>;
@@ -48,7 +51,10 @@ fn describe_error(error: &Error) -> Reports {
 fn sync_clone(clone: &TestClone) -> Result<Reports> {
     let report = clone.repository.sync(None, THEIRS)?;
     let scripts = report.settled_scripts.iter().map(|it| (vec![it.id], describe_outcome(it)));
-    let claims = report.settled_claims.iter().map(|it| (vec![it.id], "won".to_owned()));
+    let claims = report
+        .settled_claims
+        .iter()
+        .map(|it| (vec![it.id], format_rows(it.result_set.as_ref().unwrap())));
     let writes = report.writes.discarded.iter();
     let writes = writes.map(|it| (report.outcome_ids.clone(), it.table.clone()));
     Ok(scripts.chain(claims).chain(writes).collect())
@@ -111,19 +117,16 @@ fn agent_learns_the_rows_of_its_script_at_every_step() {
 fn agent_learns_that_its_claim_has_won_at_every_step() {
     for sql in [CLAIM.to_owned(), format!("{CLAIM}; INSERT INTO leases VALUES ('a')")] {
         let claim = |clone: &TestClone| {
-            let options = anabranch_client::ScriptOptions {
+            let options = ScriptOptions {
                 commit_message: Some("claim"),
                 is_claim: true,
                 ..Default::default()
             };
-            let report = clone.connect_sql()?.execute_script(
-                &sql,
-                options,
-                &mut anabranch_client::ResultSet::default(),
-            )?;
-            Ok([(report.push.unwrap().outcome_ids, "won".to_owned())].into())
+            let mut rows = ResultSet::default();
+            let report = clone.connect_sql()?.execute_script(&sql, options, &mut rows)?;
+            Ok([(report.push.unwrap().outcome_ids, format_rows(&rows))].into())
         };
-        check_outcome(|_| {}, claim, "SELECT 'won' FROM issues WHERE assignee = 'ada'");
+        check_outcome(|_| {}, claim, "SELECT id FROM issues WHERE assignee = 'ada'");
     }
 }
 

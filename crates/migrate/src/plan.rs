@@ -422,8 +422,7 @@ impl Plan {
     /// Returns whether this plan rejects rows that the one of [`Plan::compile_applied`] converts.
     /// Where both succeed, their runs are equal.
     pub fn has_strict_conversions(&self) -> bool {
-        let mut producers = self.steps.iter().flat_map(Step::list_producers);
-        producers.any(|producer| producer.validation == Validation::RejectLostDigits)
+        self.steps.iter().any(Step::has_strict_conversions)
     }
 
     /// Returns whether a type change accepts text that the plan of [`Plan::compile`] would reject.

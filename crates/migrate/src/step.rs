@@ -241,6 +241,11 @@ impl Step {
         }
     }
 
+    /// See [`crate::Plan::has_strict_conversions`].
+    pub fn has_strict_conversions(&self) -> bool {
+        self.list_producers().iter().any(|it| it.validation == Validation::RejectLostDigits)
+    }
+
     /// Returns the tables that the result depends on, some perhaps more than once.
     pub fn list_read_tables(&self) -> impl Iterator<Item = TableId> {
         let references = self.list_producers().iter().flat_map(|producer| &producer.references);

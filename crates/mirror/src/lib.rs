@@ -25,6 +25,7 @@ mod heartbeat;
 mod hint_file;
 mod lazy;
 mod lock;
+mod memory_budget;
 mod mirrors;
 mod mismatch;
 mod progress;

@@ -25,6 +25,8 @@ use anabranch_tree::{BulkContext, NodeStore, persist_trees};
 use parking_lot::Mutex;
 
 use crate::catalog::list_reference_hashes;
+use crate::hint_file::HintFile;
+use crate::memory_budget::run_within_budget;
 use crate::work_lock::{POLL_INTERVALS, WorkLock};
 use crate::{MirrorError, MirrorStore, Progress, Result, get_scratch_directory};
 
@@ -32,6 +34,9 @@ const RESULT_PREFIX: &str = "migration-";
 const SOURCE_PREFIX: &str = "source-";
 /// The lock of a command that waits for a result.
 const WAITER_PREFIX: &str = "waiter-";
+/// The hint file with the last result that a plan with strict conversions has written. Such a plan has the
+/// hashes of the lenient one, which converts the rows that it rejects.
+const CHECKED_RESULT_FILE: &str = "checked-result";
 
 /// A migration of fewer rows takes milliseconds, so each process runs it by itself.
 const SHARED_ROW_COUNT: u64 = 5000;
@@ -252,7 +257,7 @@ impl<'a> RunCache<'a> {
             _ => BulkPriority::Normal,
         };
         let context = history.get_context().clone().with_nodes(nodes).with_priority(priority);
-        let result = self.run_with_heartbeat(context, self.is_cancelled, |context| {
+        let result = self.run_with_heartbeat(context, input, self.is_cancelled, |context| {
             self.store.run_in_pool(priority, || {
                 let run = self.plan.propagate(context, run, input)?;
                 persist_trees(nodes, [&run])?;
@@ -288,9 +293,14 @@ impl<'a> RunCache<'a> {
         Ok(source)
     }
 
-    /// Returns the store's result, unless another release computed it.
+    /// Returns the store's result, unless another release computed it or it lacks a check of the plan.
     pub(crate) fn read_result(&self) -> Result<Option<CachedRun>> {
         let Some(hash) = self.read_reference(RESULT_PREFIX)? else { return Ok(None) };
+        if self.plan.has_strict_conversions()
+            && HintFile::new(self.store, CHECKED_RESULT_FILE).read() != Some(hash)
+        {
+            return Ok(None);
+        }
         let run = self.store.history.get_nodes().get_object(&hash)?;
         Ok(self.plan.is_current(&run).then_some(CachedRun { run, pin: Some(hash) }))
     }
@@ -325,8 +335,11 @@ impl<'a> RunCache<'a> {
     }
 
     fn write_result(&self, stored: &CachedRun) -> Result<()> {
-        let name = self.get_name(RESULT_PREFIX);
-        Ok(stored.pin.iter().try_for_each(|hash| self.store.chunks.write_reference(&name, hash))?)
+        let Some(hash) = stored.pin else { return Ok(()) };
+        if self.plan.has_strict_conversions() {
+            HintFile::new(self.store, CHECKED_RESULT_FILE).write(&hash);
+        }
+        Ok(self.store.chunks.write_reference(&self.get_name(RESULT_PREFIX), &hash)?)
     }
 
     fn publish(&self, run: &MigrationRun) -> Result<CachedRun> {
@@ -546,11 +559,12 @@ impl<'a> RunCache<'a> {
         Ok(self.store.chunks.sync().map(|()| hash)?)
     }
 
-    /// Calls `run` with `context`, while another thread writes its progress as the heartbeat and cancels
-    /// it once `is_cancelled`.
+    /// Calls `run` with `context` once the store has the memory for `input`. Meanwhile another thread writes
+    /// its progress as the heartbeat, and cancels it once `is_cancelled`.
     fn run_with_heartbeat<T>(
         &self,
         context: BulkContext,
+        input: &Snapshot,
         is_cancelled: &(dyn Fn() -> bool + Sync),
         run: impl FnOnce(&BulkContext) -> Result<T>,
     ) -> Result<T> {
@@ -582,7 +596,8 @@ impl<'a> RunCache<'a> {
                     self.close_removed_segments();
                 }
             });
-            run(&context)
+            let row_count = self.plan.count_input_rows(input);
+            run_within_budget(&self.store.chunks, &context, row_count, || run(&context))
         })
     }
 
@@ -600,7 +615,9 @@ impl<'a> RunCache<'a> {
             true => store.history.get_context().clone(),
             false => create_context(store, &self.plan.schema().chain_hash),
         };
-        self.run_with_heartbeat(context, &is_cancelled, |it| Ok(self.plan.run(it, &input)?))
+        self.run_with_heartbeat(context, &input, &is_cancelled, |it| {
+            Ok(self.plan.run(it, &input)?)
+        })
     }
 
     /// Returns the `result` of a run, after removing its checkpoints unless they serve another attempt.

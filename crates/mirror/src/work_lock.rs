@@ -41,6 +41,11 @@ impl<'a> WorkLock<'a> {
     /// Waits for the lock, and calls `work` with it and with a heartbeat.
     pub fn run<T>(mut self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let _lock = poll_until_some(POLL_INTERVALS, || self.try_acquire())?;
+        self.run_with_heartbeat(work)
+    }
+
+    /// Calls `work` with the heartbeat of the lock that [`Self::try_acquire`] has returned.
+    pub fn run_with_heartbeat<T>(&self, work: impl FnOnce() -> T) -> T {
         run_with_heartbeat(self.store, &self.format_name(), work)
     }
 

@@ -153,6 +153,10 @@ impl<'a> StepExecutor<'a> {
         hasher
             .update(&self.step.input_schema.chain_hash.0)
             .update(self.step.description.to_ascii_lowercase().as_bytes());
+        // The checkpoints of the lenient step hold rows that this one would reject.
+        if self.step.has_strict_conversions() {
+            hasher.update(b"strict");
+        }
         for tree in self
             .step
             .list_read_tables()

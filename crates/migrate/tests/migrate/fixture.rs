@@ -91,7 +91,7 @@ impl Database {
         RowId { table: table.id, key: table.parse_key(key).unwrap() }
     }
 
-    fn create_file(&self, sql: &str) -> MigrationFile {
+    pub fn create_file(&self, sql: &str) -> MigrationFile {
         let version = SchemaVersion(self.snapshot.schema.version.0 + 1);
         MigrationFile { version, name: "test".into(), text: sql.into() }
     }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use anabranch_base::ErrorCode;
+use anabranch_migrate::Plan;
 use anabranch_store::{DiskStore, SimulatedFileSystem};
 use anabranch_tree::{BulkContext, NodeStore};
 
-use crate::fixture::create_large_tracker;
+use crate::fixture::{Database, create_large_tracker};
 
 #[test]
 fn run_that_is_cancelled_again_and_again_finishes() {
@@ -44,4 +45,25 @@ fn run_that_is_cancelled_again_and_again_finishes() {
         }
     }
     panic!("the attempts made no progress");
+}
+
+#[test]
+fn strict_conversion_takes_no_checkpoint_of_the_lenient_one() {
+    let file_system = Arc::new(SimulatedFileSystem::new(1));
+    let store = DiskStore::create(file_system.clone(), "/store".as_ref()).unwrap();
+    let database = Database::with_nodes(
+        NodeStore::new(Arc::new(store.clone())),
+        "CREATE TABLE addresses (id INTEGER PRIMARY KEY, postal_code TEXT)",
+        "WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < 1000)
+         INSERT INTO addresses SELECT i, iif(i = 1, '01234', i) FROM series",
+    );
+    let context = BulkContext::new(&database.nodes)
+        .with_scratch_directory(file_system, "/scratch")
+        .with_checkpoints(&store)
+        .with_records_per_task(100);
+    let file = database.create_file("ALTER TABLE addresses ALTER postal_code TYPE INTEGER");
+    let schema = &database.snapshot.schema;
+    Plan::compile_applied(schema, &file).unwrap().run(&context, &database.snapshot).unwrap();
+    let result = Plan::compile(schema, &file).unwrap().run(&context, &database.snapshot);
+    assert_eq!(result.err().map(|error| error.get_code()), Some(ErrorCode::Constraint));
 }

@@ -25,5 +25,7 @@ an operation with further writes, in a row that was deleted or replaced since, a
 
 ## What is left
 
-Those cases still grow if both clones repeat them. A commit that builds on the winner and is concurrent with such a resolution
+Those cases still grow if both clones repeat them. A dispute that includes late commits keeps flipping those, so the leader leaves each
+resolution to the clone (`remote/repeated_ours_after_migration_slows_every_sync`). The guard compares older writes with the winner's view even after
+a resolution, and would have to change first. A commit that builds on the winner and is concurrent with such a resolution
 conflicts with it, because its author had the ninth update in effect.

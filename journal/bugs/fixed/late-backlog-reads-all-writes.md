@@ -17,7 +17,7 @@ it evaluated every written row of every table.
 ## Fix
 
 A merge traces up to 100,000 changed rows, also if its entry stores them as two trees. It then reads nothing about other rows.
-Beyond that, and for a late bulk commit, it evaluates the written rows of related tables only. Entries are unchanged.
+Beyond that, it evaluates the written rows of related tables only. Entries are unchanged.
 
 ## Attempts that failed
 
@@ -25,8 +25,8 @@ The filter by table alone was rejected on paper: in the fleet's workload every c
 
 ## Cost
 
-Up to 100,000 keys in memory for each version. A late bulk commit still reads each entry since the switch, and evaluates all
-written rows of its related tables.
+Up to 100,000 keys in memory for each version. A merge of more rows still reads each entry since the switch, and evaluates all
+written rows of its related tables. The last test of `leader_cost.rs` shows that, and is expected to fail.
 
 ## Tests
 

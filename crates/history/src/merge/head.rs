@@ -21,7 +21,7 @@ use crate::effect::{BaseEffect, ImpliedDeltas, TreeEffect, list_implied_deltas, 
 use crate::history::get_table;
 use crate::memory::{drain_and_map, list_batches};
 use crate::record::{compact_pair, list_row_changes};
-use crate::{Conflict, Entry, Result, RowDelta, TableWrites};
+use crate::{BulkWrite, Conflict, Entry, Result, RowDelta, TableWrites};
 
 /// The head changes of one version, as an entry records them.
 type HeadEffects = BTreeMap<TableId, TreeEffect<Option<RowDelta>>>;
@@ -54,12 +54,15 @@ impl TableWork {
         self.differences.push((before.into(), after.into()));
     }
 
-    fn is_streamed(&self) -> bool {
-        self.has_bulk_base || self.has_unlisted_keys()
+    fn add_bulk_write(&mut self, write: &BulkWrite) {
+        self.add_difference(write.before.clone(), write.after.clone());
+        for keys in write.list_key_trees() {
+            self.add_difference(Tree::default(), keys.clone());
+        }
     }
 
-    fn has_unlisted_keys(&self) -> bool {
-        !self.differences.is_empty() || self.adopted_rows.is_some()
+    fn is_streamed(&self) -> bool {
+        self.has_bulk_base || !self.differences.is_empty() || self.adopted_rows.is_some()
     }
 }
 
@@ -164,16 +167,37 @@ impl HeadMerger<'_> {
             return Ok((head, Err(conflicts)));
         }
 
-        rebased.is_unbounded |= work.values().any(TableWork::has_unlisted_keys);
         if version < branch.get_version() {
-            let keys = work.into_iter().flat_map(|(table, work)| {
-                work.keys.into_iter().map(move |(key, _)| RowId { table, key })
-            });
-            rebased.set_rows(version, keys.collect());
+            let rows = self.list_merged_rows(work, rebased)?;
+            rebased.set_rows(version, rows);
         }
         drop_in_background(listed);
         let effects = self.compute_effects(&current, &head, known_effects?)?;
         Ok((head, Ok(effects)))
+    }
+
+    /// Returns the rows that `work` has evaluated or adopted. They are complete unless `rebased` is unbounded.
+    fn list_merged_rows(
+        &self,
+        mut work: BTreeMap<TableId, TableWork>,
+        rebased: &mut RebasedRows,
+    ) -> Result<BTreeSet<RowId>> {
+        if work.values().any(|work| work.adopted_rows.is_some()) {
+            let mut incoming = Window::default();
+            incoming.add_entry(self.entry, self.rows.version);
+            for (table, write) in incoming.bulk_writes {
+                work.entry(table).or_default().add_bulk_write(&write);
+            }
+        }
+        let mut rows = BTreeSet::new();
+        for (table, work) in work {
+            rows.extend(work.keys.into_iter().map(|(key, _)| RowId { table, key }));
+            for (before, after) in &work.differences {
+                let keys = rebased.list_bulk_keys(self.rows.history, before, after, rows.len())?;
+                rows.extend(keys.into_iter().map(|key| RowId { table, key }));
+            }
+        }
+        Ok(rows)
     }
 
     fn plan_work(
@@ -233,11 +257,7 @@ impl HeadMerger<'_> {
             }
         }
         for (table, write) in differences.into_iter().chain(incoming.bulk_writes) {
-            let work = work.entry(table).or_default();
-            work.add_difference(write.before.clone(), write.after.clone());
-            for keys in write.list_key_trees() {
-                work.add_difference(Tree::default(), keys.clone());
-            }
+            work.entry(table).or_default().add_bulk_write(&write);
         }
         for (table, effect) in self.base.iter().flat_map(|base| &base.tables) {
             if let TreeEffect::Replace { before, after } = effect {

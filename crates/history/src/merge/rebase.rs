@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_table::{Key, RowId, SchemaVersion};
-use anabranch_tree::{Difference, Tree};
+use anabranch_tree::{LayeredTree, Tree};
 use bytes::Bytes;
 
 use super::OrConflicts;
@@ -28,7 +28,7 @@ pub(super) struct RebasedRows {
     rows: BTreeMap<SchemaVersion, BTreeSet<RowId>>,
     /// An older version changed too many rows to list, so every written row of a related table is evaluated.
     pub is_unbounded: bool,
-    /// The entry has the change of a base or a lineage as two trees, and lists no relocations from there on.
+    /// The entry has a change of rows or of a lineage as two trees, and lists no relocations from there on.
     has_bulk_effect: bool,
     /// The rows whose targets in a version have changed, each with that version.
     moved_sources: Vec<(SchemaVersion, RowId)>,
@@ -89,6 +89,32 @@ impl RebasedRows {
 
     pub fn list_rows(&self) -> impl Iterator<Item = &RowId> {
         self.rows.values().flatten()
+    }
+
+    /// Returns the keys of a difference that the entry does not list. If they are too many to trace beside
+    /// `listed_count` others, this returns none and sets [`Self::is_unbounded`].
+    pub fn list_bulk_keys(
+        &mut self,
+        history: &History,
+        before: &LayeredTree,
+        after: &LayeredTree,
+        listed_count: usize,
+    ) -> Result<Vec<Key>> {
+        let max_count = history.bulk_row_count.saturating_mul(RELOCATION_FACTOR);
+        let max_count = max_count.saturating_sub(listed_count);
+        self.has_bulk_effect = true;
+        self.is_unbounded |= before.len().abs_diff(after.len()) > max_count as u64;
+        if self.is_unbounded {
+            return Ok(Vec::new());
+        }
+        let mut keys = Vec::new();
+        for difference in before.diff(history.get_nodes(), after).take(max_count.saturating_add(1))
+        {
+            // A copy does not keep its tree node in memory.
+            keys.push(Key(Bytes::copy_from_slice(&difference?.key)));
+        }
+        self.is_unbounded = keys.len() > max_count;
+        Ok(if self.is_unbounded { Vec::new() } else { keys })
     }
 
     fn add_row(&mut self, version: SchemaVersion, row: RowId) {
@@ -168,7 +194,12 @@ impl Rebaser<'_> {
         }
         for effect in effect.lineage.values() {
             if let TreeEffect::Replace { before, after } = effect {
-                self.list_bulk_keys(before, after, 0, rebased)?;
+                rebased.list_bulk_keys(
+                    self.history,
+                    &before.clone().into(),
+                    &after.clone().into(),
+                    0,
+                )?;
             }
         }
         if !rebased.is_unbounded {
@@ -225,7 +256,9 @@ impl Rebaser<'_> {
                 &after.clone().into(),
             )?
             else {
-                let keys = self.list_bulk_keys(&before, &after, changed_rows.len(), rebased)?;
+                let trees = (before.clone().into(), after.clone().into());
+                let keys =
+                    rebased.list_bulk_keys(self.history, &trees.0, &trees.1, changed_rows.len())?;
                 changed_rows.extend(keys.into_iter().map(|key| RowId { table: table.id, key }));
                 effect.tables.insert(table.id, TreeEffect::Replace { before, after });
                 continue;
@@ -239,30 +272,6 @@ impl Rebaser<'_> {
             effect.tables.insert(table.id, TreeEffect::Keys(deltas));
         }
         Ok((effect, changed_rows))
-    }
-
-    /// Returns the keys of a difference that the entry does not list. If they are too many to trace beside
-    /// `listed_count` others, this returns none and makes `rebased` unbounded.
-    fn list_bulk_keys(
-        &self,
-        before: &Tree,
-        after: &Tree,
-        listed_count: usize,
-        rebased: &mut RebasedRows,
-    ) -> Result<Vec<Key>> {
-        let max_count = self.history.bulk_row_count.saturating_mul(RELOCATION_FACTOR);
-        let max_count = max_count.saturating_sub(listed_count);
-        rebased.has_bulk_effect = true;
-        rebased.is_unbounded |= before.len().abs_diff(after.len()) > max_count as u64;
-        if rebased.is_unbounded {
-            return Ok(Vec::new());
-        }
-        // A copy does not keep its tree node in memory.
-        let copy_key = |item: Difference| Key(Bytes::copy_from_slice(&item.key));
-        let keys = before.diff(self.reader.nodes, after).map(|item| item.map(copy_key));
-        let keys: Vec<_> = keys.take(max_count.saturating_add(1)).collect::<Result<_, _>>()?;
-        rebased.is_unbounded = keys.len() > max_count;
-        Ok(if rebased.is_unbounded { Vec::new() } else { keys })
     }
 
     fn compute_lineage_effect(&self, before: Tree, after: Tree) -> Result<LineageEffect> {

@@ -118,31 +118,42 @@ fn catch_up_finds_the_conflict_with_a_write_since_the_preparation() {
     }
 }
 
+const COUNTER_INSERT: &str = "INSERT INTO counters VALUES (NUMBER, 0)";
+const ISSUE_INSERT: &str = "INSERT INTO issues (title) VALUES ('new NUMBER')";
+
+/// Asserts that two late commits of `row_count` rows read as much after 60 runs of `other_write` as after 10.
+/// A write of more than 20 rows is a bulk write, and a merge traces up to 200 rows.
+fn assert_constant_backlog_cost(migration: &str, row_count: usize, other_write: &str) {
+    let mut old = Database::new(SCHEMA);
+    old.history = old.history.with_bulk_row_count(20);
+    let late = [1000, 2000].map(|first_id| old.commit(&format_insert(first_id, row_count)));
+    let mut remote = old.migrate(migration);
+    let mut expected = old.merge(late[0].clone()).merge(late[1].clone()).migrate(migration);
+    let read_counts = [10, 50].map(|write_count| {
+        for _ in 0..write_count {
+            let sql = other_write.replace("NUMBER", &remote.branch.get_tip().index.to_string());
+            (remote, expected) = (remote.execute(&sql), expected.execute(&sql));
+        }
+        let (merged, read_count) = measure_merge(&remote, &late, None);
+        assert_equal_rows(&merged, &expected);
+        read_count
+    });
+    assert_eq!(read_counts[0], read_counts[1], "{row_count} rows read other writes: {migration}");
+}
+
 #[test]
 fn long_backlog_reads_no_writes_to_other_rows() {
-    let counter_insert = "INSERT INTO counters VALUES (NUMBER, 0)";
-    let issue_insert = "INSERT INTO issues (title) VALUES ('new NUMBER')";
-    // Commits of 15 rows are listed, and those of 25 are bulk writes.
-    for (migration, row_count, other_write) in [
-        (BACKFILL, 15, counter_insert),
-        (BACKFILL, 25, counter_insert),
-        (REKEY, 15, issue_insert),
-        (REKEY, 25, counter_insert),
-    ] {
-        let mut old = Database::new(SCHEMA);
-        old.history = old.history.with_bulk_row_count(20);
-        let late = [100, 200].map(|first_id| old.commit(&format_insert(first_id, row_count)));
-        let mut remote = old.migrate(migration);
-        let mut expected = old.merge(late[0].clone()).merge(late[1].clone()).migrate(migration);
-        let read_counts = [10, 50].map(|write_count| {
-            for _ in 0..write_count {
-                let sql = other_write.replace("NUMBER", &remote.branch.get_tip().index.to_string());
-                (remote, expected) = (remote.execute(&sql), expected.execute(&sql));
-            }
-            let (merged, read_count) = measure_merge(&remote, &late, None);
-            assert_equal_rows(&merged, &expected);
-            read_count
-        });
-        assert_eq!(read_counts[0], read_counts[1], "{migration}: {row_count}");
+    for row_count in [15, 25] {
+        assert_constant_backlog_cost(BACKFILL, row_count, COUNTER_INSERT);
+        assert_constant_backlog_cost(REKEY, row_count, ISSUE_INSERT);
     }
+    assert_constant_backlog_cost(BACKFILL, 150, COUNTER_INSERT);
+    assert_constant_backlog_cost(REKEY, 150, COUNTER_INSERT);
+}
+
+/// An open bug. See `journal/bugs/fixed/late-backlog-reads-all-writes.md`.
+#[test]
+#[should_panic(expected = "150 rows read other writes")]
+fn backlog_that_is_too_long_to_trace_reads_no_writes_to_other_rows_of_its_table() {
+    assert_constant_backlog_cost(REKEY, 150, ISSUE_INSERT);
 }

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use anabranch_sql::{LinkedCells, OperationLog, OperationRecorder, RowSource};
-use anabranch_table::{ColumnId, ForeignKey, ForeignKeyAction, RowId, Schema, TableSchema, Value};
+use anabranch_table::{ForeignKey, ForeignKeyAction, Key, RowId, Schema};
 use anabranch_tree::NodeStore;
-use itertools::Itertools;
 
 use super::Operation;
 use super::unrecorded::infer_operations;
@@ -86,7 +85,7 @@ pub(crate) fn link_possible_actions(
     Ok(())
 }
 
-/// Links the writes of each of `operations`, which are those of `changeset`. An action on one column is
+/// Links the writes of each of `operations`, which are those of `changeset`. A `SET NULL` on one column is
 /// linked to its own cause, so that a later assignment can leave the operation.
 fn record_links(
     nodes: &NodeStore,
@@ -97,64 +96,48 @@ fn record_links(
 ) -> Result<()> {
     let tables = BTreeMap::from_iter(changeset.tables.iter().map(|(id, writes)| (id, writes)));
     for operation in operations {
-        let mut parts = Vec::new();
+        let (mut parts, mut causes) = (Vec::new(), BTreeMap::new());
         for WriteTarget { row, column, .. } in &operation.targets {
             let table = get_table(schema, row.table)?;
             let delta = tables[&row.table].find_delta(nodes, table, &row.key)?;
-            // A moved row is linked under its former key.
-            if !matches!(delta, Some(RowDelta::Insert(_))) {
-                let cells = LinkedCells::new(row.clone(), Vec::from_iter(*column));
-                parts.push((list_former_values(table, &cells, delta)?, cells));
+            let cells = LinkedCells::new(row.clone(), Vec::from_iter(*column));
+            let mut change = None;
+            match delta {
+                // A moved row is linked under its former key.
+                Some(RowDelta::Insert(_)) => continue,
+                Some(RowDelta::Delete(bytes)) if operation.is_recorded => {
+                    let values = table.decode_row(&row.key, &bytes)?;
+                    for (_, key) in schema.list_references_to(table.id) {
+                        let value = table.select_non_null_cells(&key.parent_columns, &values);
+                        let value = value.map(Key::from_values);
+                        causes.insert((table.id, &key.parent_columns, value), cells.clone());
+                    }
+                }
+                Some(RowDelta::Update(changes)) => {
+                    change = changes.into_iter().find(|it| Some(it.column) == *column);
+                }
+                _ => {}
             }
-        }
-        let mut releasing_parts = BTreeMap::new();
-        for (values, cells) in parts.iter().filter(|_| operation.is_recorded) {
-            releasing_parts.extend(values.iter().map(|it| ((cells.row.table, it), cells)));
+            let is_referenced = (schema.list_references_to(table.id))
+                .any(|(_, key)| column.is_some_and(|it| key.parent_columns.contains(&it)));
+            let key = table.foreign_keys.iter().find(|key| key.columns == cells.columns);
+            // A referenced cell can cause further actions, whose links need its own.
+            let change = change.filter(|it| it.after.is_null() && !is_referenced);
+            let parent = key.zip(change).map(|(key, change)| {
+                (key.parent_table, &key.parent_columns, Some(Key::from_values([&change.before])))
+            });
+            parts.push((cells, parent));
         }
         let mut first = None;
-        for (values, cells) in &parts {
-            let keys = get_table(schema, cells.row.table)?.foreign_keys.iter();
-            let key = keys.filter(|it| it.columns == cells.columns).exactly_one().ok();
-            // A cell that is referenced can be the cause of further actions.
-            let mut references = schema.list_references_to(cells.row.table);
-            let is_referenced = references
-                .any(|(_, key)| cells.columns.iter().any(|it| key.parent_columns.contains(it)));
-            let cause =
-                key.zip(values.first()).filter(|_| !is_referenced).and_then(|(key, value)| {
-                    let referenced = (key.parent_columns[0], value.1.clone());
-                    releasing_parts.get(&(key.parent_table, &referenced)).copied()
-                });
-            match cause {
+        for (cells, parent) in &parts {
+            match parent.as_ref().and_then(|parent| causes.get(parent)) {
                 Some(cause) => recorder
                     .record_link(cause, &LinkedCells { is_action: true, ..cells.clone() })?,
-                None => recorder.record_link(*first.get_or_insert(cells), cells)?,
+                None => recorder.record_link(first.get_or_insert(cells), cells)?,
             }
         }
     }
     Ok(())
-}
-
-/// Returns the values that `cells` of `table` had before `delta`, as far as that tells.
-fn list_former_values(
-    table: &TableSchema,
-    cells: &LinkedCells,
-    delta: Option<RowDelta>,
-) -> Result<Vec<(ColumnId, Value)>> {
-    Ok(match delta {
-        Some(RowDelta::Delete(row)) => {
-            let values = table.columns.iter().zip(table.decode_row(&cells.row.key, &row)?);
-            let is_unique = |id: &ColumnId| {
-                table.primary_key == [*id]
-                    || table.indexes.iter().any(|it| it.is_unique && it.columns == [*id])
-            };
-            values.map(|(column, value)| (column.id, value)).filter(|it| is_unique(&it.0)).collect()
-        }
-        Some(RowDelta::Update(changes)) => {
-            let changes = changes.into_iter().filter(|it| cells.columns.contains(&it.column));
-            changes.map(|it| (it.column, it.before)).collect()
-        }
-        _ => Vec::new(),
-    })
 }
 
 /// Returns the log's entry for the key of `write`. An insert needs one only if `is_released`.

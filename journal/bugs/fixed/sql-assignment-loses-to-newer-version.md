@@ -15,7 +15,7 @@ of the shown value wrote nothing at all.
 
 ## Fix
 
-Both kinds of assignment are refused if a write of a newer version is in effect on that cell, also under a migrated key. An increment still merges.
+Both kinds of assignment, and an insert, are refused if a write of a newer version is in effect on that cell, also under a migrated key. An increment still merges.
 
 ## Cost
 

@@ -549,13 +549,19 @@ fn abort_of_an_unrelated_migration_changes_no_row_after_a_resolution() {
         newer_writes.iter().for_each(|sql| write(sql));
         let last_id = clone.read_log(None).unwrap().next().unwrap().unwrap().id;
         if clone.pull(None, ConflictPolicy::Stop).is_err() && resolution.contains(' ') {
-            let mut statements = resolution.to_owned();
-            // The newer write of 7 would override an assignment of 5.
-            if newer_writes[0].contains("peak = 7") && resolution.contains("peak = 5") {
+            // Committed updates of the newer version would override the cells that have a merge rule.
+            let may_override = newer_writes[0].starts_with("UPDATE") && ending != "uncommitted";
+            if may_override && their_write.contains("DELETE") && resolution.contains("DO UPDATE") {
                 assert_fails(clone.resolve_with_sql(resolution), ErrorCode::Usage);
-                statements = resolution.replace("peak = 5, ", "");
+            } else if may_override
+                && newer_writes[0].contains("peak")
+                && resolution.contains("peak = 5")
+            {
+                assert_fails(clone.resolve_with_sql(resolution), ErrorCode::Usage);
+                clone.resolve_with_sql(&resolution.replace("peak = 5, ", "")).unwrap();
+            } else {
+                clone.resolve_with_sql(resolution).unwrap();
             }
-            clone.resolve_with_sql(&statements).unwrap();
         }
         let side = if resolution == "theirs" { Side::Theirs } else { Side::Ours };
         while !clone.list_conflicts().unwrap().is_empty() {

@@ -268,9 +268,12 @@ impl StatementRuns<'_> {
         for row in changes.keys().chain(unchanged.map(|it| it.0)).unique() {
             let (table, read) =
                 (schema.require_table(row.table)?, self.result.reads.get_read_columns(row));
-            let change = changes.get(row).and_then(|it| it.before.as_ref().zip(it.after.as_ref()));
+            // An insert assigns every cell, and can update a row that its choice restores.
+            let change = changes.get(row).and_then(|it| Some((&it.before, it.after.as_ref()?)));
             for (index, column) in table.columns.iter().enumerate() {
-                let is_changed = change.is_some_and(|(old, new)| old[index] != new[index]);
+                let is_changed = change.is_some_and(|(old, new)| {
+                    old.as_ref().is_none_or(|old| old[index] != new[index])
+                });
                 let is_written =
                     is_changed || conflicting_cells.get(row).is_some_and(|it| it.contains(&index));
                 let is_read = read.assignment.contains(&column.id);

@@ -79,7 +79,7 @@ impl CommitSettings {
             return Err(Error::refuse_with_hint(
                 ErrorCode::Usage,
                 format!("with {MODE_SETTING} = remote, a write cannot be a part of a transaction"),
-                "send the statement by itself, without BEGIN; a driver needs its autocommit mode",
+                "send the statement by itself, without BEGIN or other writes; a driver needs its autocommit mode",
             ));
         }
         self.default_message.get_or_insert_with(|| format_default_message(statement));

@@ -402,14 +402,18 @@ impl Session<'_> {
     /// Begins the implicit transaction that `command` needs unless it is alone in its request. Returns
     /// whether that has taken the clone's lock.
     fn begin_pipeline(&mut self, command: &Command) -> Result<bool> {
-        if self.executor.connection.get_transaction_status() != TransactionStatus::Idle
-            || matches!(self.transport.peek_past_closes()?, Request::Sync(_))
-        {
+        if self.executor.connection.get_transaction_status() != TransactionStatus::Idle {
             return Ok(false);
         }
+        // After `Flush`, a client may wait for the result before it sends anything else.
+        let has_dependents = match self.transport.peek_past_closes()? {
+            Request::Sync(_) if !self.has_remote_write => return Ok(false),
+            Request::Sync(_) | Request::Flush(_) => false,
+            _ => true,
+        };
         // `Sync` usually follows soon, and some drivers cannot handle a failure of its commit.
         let is_dml = matches!(command.get_kind(), Some(StatementKind::Dml(_)));
-        Ok(self.begin_implicit_transaction(command, is_dml)? && is_dml)
+        Ok(self.begin_implicit_transaction(command, is_dml, has_dependents)? && is_dml)
     }
 
     pub(super) fn execute_portal(&mut self, execute: Execute) -> Result<()> {

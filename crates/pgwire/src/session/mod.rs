@@ -65,6 +65,8 @@ pub(crate) struct Session<'a> {
     is_awaiting_sync: bool,
     /// Whether a `COMMIT` has succeeded since the client was last told that the session is ready.
     has_committed: bool,
+    /// Whether the remote has committed a write since then, and since the last `COMMIT`.
+    has_remote_write: bool,
 }
 
 /// The state that commands read and change.
@@ -124,6 +126,7 @@ impl<'a> Session<'a> {
             lock_deadline: None,
             is_awaiting_sync: false,
             has_committed: false,
+            has_remote_write: false,
         })
     }
 
@@ -248,7 +251,7 @@ impl<'a> Session<'a> {
         let result = self.end_implicit_transaction();
         self.report_error(result)?;
         let is_successful = !self.is_awaiting_sync;
-        (self.is_awaiting_sync, self.has_committed) = (false, false);
+        (self.is_awaiting_sync, self.has_committed, self.has_remote_write) = (false, false, false);
         let status = match self.executor.connection.get_transaction_status() {
             TransactionStatus::Idle => {
                 self.portals.clear();
@@ -270,11 +273,12 @@ impl<'a> Session<'a> {
     }
 
     /// Begins an implicit transaction for `command`, if it needs one and none is open. Returns
-    /// whether it did.
+    /// whether it did. `has_dependents` says that the request may go on to write or to roll back.
     fn begin_implicit_transaction(
         &mut self,
         command: &Command,
         is_exclusive: bool,
+        has_dependents: bool,
     ) -> Result<bool> {
         let needs_transaction = matches!(
             command,
@@ -283,9 +287,16 @@ impl<'a> Session<'a> {
             command.get_kind(),
             Some(StatementKind::Query | StatementKind::Dml(_) | StatementKind::Ddl)
         );
-        // The remote commits each write by itself, so the statements of a request are independent.
+        // The remote commits each write by itself. Where that differs from one transaction, the request
+        // gets a transaction, which refuses the write before anything has changed.
+        let connection = &self.executor.connection;
+        let is_remote_write =
+            command.get_statement().is_some_and(|it| connection.is_remote_write(it));
+        let is_independent = connection.get_commit_mode() == CommitMode::Remote
+            && !matches!(command, Command::SetTransaction(_))
+            && !(is_remote_write && (has_dependents || self.has_remote_write));
         if !needs_transaction
-            || self.executor.connection.get_commit_mode() == CommitMode::Remote
+            || is_independent
             || self.executor.connection.get_transaction_status() != TransactionStatus::Idle
         {
             return Ok(false);
@@ -331,7 +342,9 @@ impl<'a> Session<'a> {
         for (index, command) in commands.iter().enumerate() {
             let is_last = index + 1 == commands.len();
             if !is_last {
-                self.begin_implicit_transaction(command, is_exclusive)?;
+                let is_remote = self.executor.connection.get_commit_mode() == CommitMode::Remote;
+                let has_dependents = is_remote && has_dependents(&commands[index + 1..]);
+                self.begin_implicit_transaction(command, is_exclusive, has_dependents)?;
             }
             let mut shape = ResultShape {
                 should_describe: true,
@@ -377,6 +390,10 @@ impl<'a> Session<'a> {
                 shape,
             );
         }
+        if self.has_remote_write && command.get_kind() == Some(&StatementKind::Rollback) {
+            let message = "with commit_mode = remote, ROLLBACK cannot undo a write";
+            return Err(WireError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
         self.begin_statement(command)?;
         let row_count = self.executor.execute(command, parameters, shape, self.transport);
         if let (Command::CloseAll | Command::DiscardAll, Ok(_)) = (command, &row_count) {
@@ -392,7 +409,9 @@ impl<'a> Session<'a> {
         }
         let row_count = row_count?;
         match command.get_kind() {
-            Some(StatementKind::Commit) => self.has_committed = true,
+            Some(StatementKind::Commit) => {
+                (self.has_committed, self.has_remote_write) = (true, false)
+            }
             Some(StatementKind::Begin { .. }) => {
                 self.is_transaction_implicit = false;
                 self.release_provisional_lock()?;
@@ -414,10 +433,11 @@ impl<'a> Session<'a> {
         self.begin_statement(command)?;
         let commits = self.executor.connection.get_transaction_status() == TransactionStatus::Idle;
         let row_count = self.executor.execute(command, parameters, shape, &mut spool);
-        self.has_committed |= row_count.is_ok()
+        self.has_remote_write |= row_count.is_ok()
             && command
                 .get_statement()
                 .is_some_and(|it| self.executor.connection.is_remote_write(it));
+        self.has_committed |= self.has_remote_write;
         // Only the spool's errors are fatal here. Its last rows are written after the commit.
         row_count.and_then(|row_count| SuspendedResult::from_spool(spool, row_count)).map_err(
             |error| {
@@ -436,6 +456,15 @@ impl<'a> Session<'a> {
         let timeout = settings.get_statement_timeout();
         Ok(self.registration.peer.begin_statement(connection.get_interrupt_handle(), timeout)?)
     }
+}
+
+/// Returns whether one of `later_commands` writes in the implicit transaction before them, or can roll it back.
+fn has_dependents(later_commands: &[Command]) -> bool {
+    let statements = later_commands.iter().filter_map(Command::get_statement);
+    statements.take_while(|it| *it.kind() != StatementKind::Commit).any(|statement| {
+        has_side_effects(statement)
+            || matches!(statement.kind(), StatementKind::Begin { .. } | StatementKind::Rollback)
+    })
 }
 
 impl Executor {

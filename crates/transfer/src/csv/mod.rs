@@ -3,6 +3,7 @@
 mod syntax;
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::io::Read;
 
 use anabranch_table::{ColumnType, Value};
@@ -39,7 +40,7 @@ pub(crate) struct CsvParser<'a> {
 
 impl<'a> CsvParser<'a> {
     /// Consumes `blocks` up to the end of the header: of the first records under each delimiter,
-    /// the one that names the most columns.
+    /// the first that has only names of columns, or else the one that names the most.
     pub fn read_header(
         columns: Columns<'a>,
         blocks: &mut BlockReader<impl Read>,
@@ -148,17 +149,31 @@ impl RecordParser for CsvParser<'_> {
     }
 }
 
+/// A record that names at least one column.
+struct Header {
+    line: u64,
+    /// The number of records above it.
+    position: usize,
+    /// The number of fields that name a column.
+    count: usize,
+    is_unsplit: bool,
+    /// Whether it has several fields, and each names a column.
+    is_complete: bool,
+    dialect: Dialect,
+}
+
 /// Returns the dialect of `text` and the number of records above its header.
 fn locate_header(columns: &Columns<'_>, text: &str) -> Option<(Dialect, usize)> {
     let delimiters = match columns.options.delimiter {
         Some(delimiter) => vec![delimiter],
         None => [columns.options.format.get_delimiter()].into_iter().chain(DELIMITERS).collect(),
     };
-    let mut candidates = Vec::new();
+    let (mut candidates, mut record_starts) = (Vec::new(), HashSet::new());
     for delimiter in delimiters {
         let mut reader = RecordReader::new(Dialect { delimiter, is_padded: false }, text, 1);
         for position in 0..MAX_HEADER_POSITION {
-            let Some((_, syntax)) = reader.read_record() else { break };
+            let Some((line, syntax)) = reader.read_record() else { break };
+            record_starts.insert((delimiter, line));
             let fields = &reader.fields;
             let count = fields.iter().filter_map(|field| columns.find_column(&field.text)).count();
             if syntax.is_ok() && count > 0 {
@@ -169,13 +184,21 @@ fn locate_header(columns: &Columns<'_>, text: &str) -> Option<(Dialect, usize)> 
                 // An inexact match ignores punctuation, so `Email;;` names a column under any delimiter.
                 let is_unsplit = matches!(&fields[..], [field]
                     if columns.table.find_visible_column_index(&field.text).is_none());
-                let rank = (Reverse(count), position, is_unsplit);
-                candidates.push((rank, Dialect { delimiter, is_padded }));
+                let is_complete = count > 1 && count == fields.len();
+                let dialect = Dialect { delimiter, is_padded };
+                candidates.push(Header { line, position, count, is_unsplit, is_complete, dialect });
             }
         }
     }
-    let best = candidates.into_iter().min_by_key(|&(rank, _)| rank);
-    best.map(|((_, position, _), dialect)| (dialect, position))
+    let first = candidates.iter().min_by_key(|it| (it.line, Reverse(it.count), it.is_unsplit))?;
+    // The first candidate may be a title. No line of its quoted fields is a header, though.
+    let is_eligible = |header: &&Header| {
+        header.line == first.line
+            || !first.is_complete && record_starts.contains(&(first.dialect.delimiter, header.line))
+    };
+    let eligible = candidates.iter().filter(is_eligible);
+    let best = eligible.min_by_key(|it| (Reverse(it.count), it.position, it.is_unsplit))?;
+    Some((best.dialect, best.position))
 }
 
 fn resolve_header(

@@ -201,7 +201,7 @@ fn is_in_transaction(session: &client::Connection) -> bool {
     session.get_transaction_status() != TransactionStatus::Idle
 }
 
-/// A write outside a transaction begins one, which its own failure ends again. With `autocommit`, so
+/// A write or a locking query outside a transaction begins one, which its own failure ends again. With `autocommit`, so
 /// does its success.
 fn execute_statement(
     session: &mut client::Connection,
@@ -209,7 +209,7 @@ fn execute_statement(
     parameter_rows: &[Vec<Value>],
     autocommit: bool,
 ) -> Result<(ResultSet, Option<u64>)> {
-    let begins = is_write(statement)
+    let begins = (is_write(statement) || statement.locks_rows())
         && !is_in_transaction(session)
         && (!autocommit || parameter_rows.len() > 1);
     // Under the clone's lock, a statement needs no file lock of its own.

@@ -89,7 +89,7 @@ _repositories: weakref.WeakValueDictionary[tuple[int, str, Settings], _native.Re
 class Connection:
     """An SQL session on a clone, for one thread at a time. `clone` and `connect` return one.
 
-    A write begins a transaction, unless `autocommit` is set. `commit` ends it and stores its changes
+    A write or a `SELECT ... FOR UPDATE` begins a transaction, unless `autocommit` is set. `commit` ends it and stores its changes
     in the clone, `create_commit` records them in the history, and `sync` delivers them.
     """
 
@@ -128,8 +128,8 @@ class Connection:
 
     def commit(self) -> None:
         """Ends the open transaction. Its changes are then durable in the clone, and uncommitted."""
-        if self.in_transaction:
-            self.execute("COMMIT")
+        # Outside a transaction, this fails if the previous `COMMIT` has failed.
+        self.execute("COMMIT")
 
     def rollback(self) -> None:
         """Discards the open transaction."""

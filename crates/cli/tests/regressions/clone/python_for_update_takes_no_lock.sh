@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Without autocommit, SELECT ... FOR UPDATE in the Python package excludes other writers until commit(), or is refused.
-# Cause: only DML and DDL begin the implicit transaction, so the query releases the lock at once and the UPDATE has a later snapshot.
 # CONTROL=1 runs BEGIN first.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import anabranch" 2>/dev/null || { echo "requires the package anabranch; set PYTHON"; exit 77; }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A commit() that is repeated after an OperationalError, as programs for sqlite3 do, stores the transaction's rows or fails.
-# Cause: commit() sends no COMMIT outside a transaction, and so bypasses the library's check for a COMMIT after a failed one.
 # CONTROL=1 runs the statement COMMIT instead.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import anabranch" 2>/dev/null || { echo "requires the package anabranch; set PYTHON"; exit 77; }

@@ -47,11 +47,12 @@ fn small_commit_and_its_sync_make_few_file_operations() {
         let sync = measure_cost(&host, |clone| _ = clone.sync());
         // The state, and after the sync its marker.
         assert_eq!((commit.write_count, commit.sync_count), (2, 1), "{commit:?}");
-        assert!(commit.state_read_count <= 12 && commit.segment_listing_count <= 2, "{commit:?}");
+        // Each write of the state first reads the marker, to check that no other writer has replaced it.
+        assert!(commit.state_read_count <= 13 && commit.segment_listing_count <= 2, "{commit:?}");
         assert!(commit.operation_count <= 70, "{commit:?}");
         // The state, and the pulled entry unless the state file holds it.
         assert_eq!(sync.sync_count, 2 - u64::from(remote.keeps_tails), "{sync:?}");
-        assert!(sync.state_read_count <= 12 && sync.segment_listing_count <= 8, "{sync:?}");
+        assert!(sync.state_read_count <= 14 && sync.segment_listing_count <= 8, "{sync:?}");
         assert!(sync.operation_count <= 150, "{sync:?}");
     });
 }

@@ -316,7 +316,8 @@ pub(crate) fn record_migration_conflicts(
     conflicts: Vec<Conflict>,
 ) -> Result<()> {
     let source = MergeSource::Remote { mirror, refusals: conflicts, checks_late_commits: true };
-    let mut merging = Merging::new(update, connections, source).without_fetching();
+    // The commits can be of older versions than `mirror` holds.
+    let mut merging = Merging::new(update, connections, source);
     match merging.fetch_and_retry(Merging::attempt_merge)? {
         Attempt::Stopped(stop) => merging.record_stop(&stop),
         Attempt::Merged(_) => update.discard_unsaved_changes(),

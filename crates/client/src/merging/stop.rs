@@ -120,6 +120,18 @@ impl StoppedMerge {
         matches!(self.source, MergeSource::Remote { .. })
     }
 
+    /// Returns the conflicts that the remote or a migration has found, unless the clone has other commits now.
+    pub fn into_refusals(self, workspace: &Workspace) -> Vec<Conflict> {
+        match self.source {
+            MergeSource::Remote { refusals, .. }
+                if self.head_tip == workspace.get_head().get_tip() =>
+            {
+                refusals
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Returns whether this is a pull without choices whose clone has changed, so that its conflicts may be gone.
     pub fn is_outdated_pull(&self, workspace: &Workspace) -> bool {
         let objects = (workspace.state.branch.head, workspace.state.working_set);

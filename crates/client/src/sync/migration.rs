@@ -2,19 +2,51 @@
 
 use std::cell::Cell;
 
+use anabranch_history::Conflict;
+use anabranch_migrate::MigrateError;
 use itertools::Itertools;
 
-use super::exchange::Exchange;
+use super::exchange::{Exchange, StepResult};
 use super::pull::pull_entries;
+use super::push::Refusal;
 use super::scripts::settle_request;
 use super::{SyncReport, push_and_pull, run_steps};
 use crate::connections::ConnectionCache;
 use crate::outcomes::{ReportScope, deliver_report};
-use crate::storage::{CloneStorage, Update};
+use crate::storage::{CloneStorage, Update, Workspace};
 use crate::upgrade::apply_migrations;
 use crate::{
     ConflictPolicy, Error, ErrorCode, MigrateReport, MigrationSource, Result, VersionError,
 };
+
+/// What a sync does first, because the last migration has failed without it.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Preparation {
+    #[default]
+    Nothing,
+    /// Pulls up to the upgrade, with the policy.
+    Pull,
+    /// Also applies the policy to the commits on which the migration has failed.
+    ResolveFailures,
+}
+
+impl Preparation {
+    fn run(self, exchange: &mut Exchange, policy: ConflictPolicy) -> StepResult<()> {
+        let conflicts = match self {
+            Self::Nothing => return Ok(()),
+            Self::Pull => Vec::new(),
+            Self::ResolveFailures => list_migration_conflicts(exchange.update)?,
+        };
+        let tip = exchange.update.get_head().get_tip();
+        let refusal = (!conflicts.is_empty()).then_some(Refusal { conflicts, tip, fetched: None });
+        pull_entries(exchange, None, policy, refusal)
+    }
+}
+
+/// Returns the conflicts that a failed migration has recorded as a stopped pull.
+fn list_migration_conflicts(workspace: &Workspace) -> Result<Vec<Conflict>> {
+    Ok(workspace.read_stopped_merge()?.map_or(Vec::new(), |it| it.into_refusals(workspace)))
+}
 
 /// Implements [`crate::Repository::migrate_and_sync`]. It tries the sync first, so a clone at the
 /// remote's version makes one request.
@@ -25,14 +57,15 @@ pub(crate) fn migrate_and_sync(
     policy: ConflictPolicy,
 ) -> Result<(MigrateReport, SyncReport)> {
     let (mut migration, mut total) = (MigrateReport::default(), SyncReport::default());
-    let mut pulls_first = false;
+    let mut preparation = Preparation::Nothing;
     let result = loop {
-        let (result, progress) = attempt_sync(storage, connections, remote, (policy, pulls_first));
+        let (result, progress) = attempt_sync(storage, connections, remote, (policy, preparation));
         let error = match result {
             Ok(report) => break Ok(report),
             Err(Error::AfterResolution { cause, .. }) => *cause,
             Err(error) => error,
         };
+        let has_resolved = progress.resolved_conflict_count > 0;
         total = progress.prepend_report(total);
         let Error::SchemaVersion(VersionError::Older { local, .. }) = error else {
             break Err(error);
@@ -41,10 +74,28 @@ pub(crate) fn migrate_and_sync(
         let result = count_pulled_commits(storage, &mut total.pulled_commit_count, || {
             migrate_from_remote(storage, connections, remote, &mut report)
         });
-        let has_pulled = std::mem::take(&mut pulls_first) && report.applied.is_empty();
+        let last_preparation = std::mem::take(&mut preparation);
+        let has_pulled = last_preparation != Preparation::Nothing && report.applied.is_empty();
+        let is_choosing = matches!(policy, ConflictPolicy::Choose(_));
         match result {
             // A lazy clone that is far behind has to resolve its conflicts before each migration.
-            Err(Error::Refused { code: ErrorCode::Limit, .. }) if !has_pulled => pulls_first = true,
+            Err(Error::Refused { code: ErrorCode::Limit, .. }) if !has_pulled => {
+                preparation = Preparation::Pull
+            }
+            // A conflict can have kept out the commits that corrected those rows.
+            Err(Error::Migrate(MigrateError::RowsRejected { .. }))
+                if is_choosing && !has_pulled =>
+            {
+                preparation = Preparation::Pull
+            }
+            // A migration lists only its first failures, so this repeats while it resolves any.
+            Err(Error::Migrate(MigrateError::RowsRejected { .. }))
+                if is_choosing
+                    && (has_resolved || last_preparation == Preparation::Pull)
+                    && !list_migration_conflicts(&*storage.load_workspace()?)?.is_empty() =>
+            {
+                preparation = Preparation::ResolveFailures
+            }
             Ok(()) if report.schema_version > local => {}
             Ok(()) => break Err(error),
             Err(error) => break Err(error),
@@ -83,12 +134,12 @@ fn attempt_sync(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     remote: Option<&str>,
-    (policy, pulls_first): (ConflictPolicy, bool),
+    (policy, preparation): (ConflictPolicy, Preparation),
 ) -> (Result<SyncReport>, SyncReport) {
     let progress = Cell::default();
     let steps = |exchange: &mut Exchange| {
-        let pulled = if pulls_first { pull_entries(exchange, None, policy, None) } else { Ok(()) };
-        let result = pulled.and_then(|()| push_and_pull(exchange, policy));
+        let result =
+            preparation.run(exchange, policy).and_then(|()| push_and_pull(exchange, policy));
         result.inspect_err(|_| progress.set(exchange.report.clone()))
     };
     let sync = |update| run_steps(update, connections, remote, ReportScope::Sync, steps);

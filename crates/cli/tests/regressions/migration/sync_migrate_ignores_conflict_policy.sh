@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # `sync --migrate --on-conflict theirs` upgrades a clone whose commit has a plain conflict, also if the admin had to correct a row first.
-# Cause: the pull before the upgrade ignores the policy, so the clone migrates its stale rows, which lack the correction.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, email TEXT, name TEXT)" \
   "INSERT INTO users VALUES (1, 'one', NULL), (2, 'one', NULL), (3, 'three', NULL)" a b

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # `sync --migrate --on-conflict theirs` retracts a late write on which the published migration fails, and delivers the other commits.
-# Cause: migrate_and_sync (client/src/sync/migration.rs) does not apply the policy to the conflict that migrate_from_remote records.
 # CONTROL=1 leaves out the write that violates the new constraint.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO issues VALUES (1, 'first')" a b

@@ -45,8 +45,11 @@ a kill would otherwise leave a loss beside the win. Without a record it has had 
   with a script, so the record has the last result, up to 64 KiB.
 - The existing crash test required one report. On a full disk the first receipt cannot be written, and the sync repeats the result. The
   test now requires one ID, and also that every commit is reported, which it did not before.
+- `work_on_expired_roots_also_arrives_once_through_two_upgrades` took status 4 for the report of a discarded claim. A sync gives that status
+  after an accepted claim too, so the test now requires the loss from the first sync that completes.
 - The host fault harness dropped the output of a command that it had killed. A command that prints and is then killed has delivered its
-  outcome, so the harness now records that output.
+  outcome, so the harness now records that output. Without its excuse, the checker found an unlisted discard in its own sample
+  record, which was made before this change. Four new runs of 20 to 25 s, with 215 killed commands, had no violation.
 
 ## Cost
 

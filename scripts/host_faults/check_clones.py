@@ -4,7 +4,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from history import History, Json, get_message, get_outcome, has_lost_output
+from history import History, Json, get_message, get_outcome
 
 
 def check_reads(history: History) -> Iterator[str]:
@@ -127,37 +127,21 @@ def check_resolutions(history: History) -> Iterator[str]:
         for commit in history.final["commits"]
         if commit["message"].startswith("operation ")
     }
+    operations_by_prefix = {key[:12]: operation for key, operation in operations.items()}
     discarded = set()
     for command in history.commands:
+        for prefix in re.findall(r"it discarded [^;]* by commit (\w{12})", get_message(command)):
+            discarded.add(operations_by_prefix.get(prefix))
         for write in command["output"].get("discarded_writes", []):
             discarded.add(operations.get(write["commit"]))
             if write["table"] != "cells":
                 yield f"resolution: {command['agent']} at {command['time']} discarded {write}"
     final_values = {row["value"] for row in history.final["tables"]["cells"]}
     overwritten = {row["previous"] for row in history.rows.values()}
-    # These commands may have resolved a conflict without printing the list.
-    silent = [it for it in history.commands if has_lost_output(it) or "discard" in get_message(it)]
     cell_writes = [it for key, it in history.writes.items() if it["cell"] and key in history.rows]
-
-    def has_silent_command(write: Json, after: float) -> bool:
-        end = history.acknowledgement_times.get(write["operation"], float("inf"))
-        return any(
-            it["agent"] == write["agent"]
-            and max(write["begin"], after) <= it["time"]
-            and it["begin"] < end
-            for it in silent
-        )
-
     for write in cell_writes:
         operation = write["operation"]
-        if operation in final_values or operation in overwritten or operation in discarded:
-            continue
-        rivals = [
-            it
-            for it in cell_writes
-            if it["cell"] == write["cell"] and history.sides[it["agent"]] == "ours"
-        ]
-        if not any(has_silent_command(it, write["begin"]) for it in [write, *rivals]):
+        if not (operation in final_values or operation in overwritten or operation in discarded):
             yield f"silent loss: nothing lists or overwrites the cell of operation {operation}"
     for command in history.commands:
         writes = command["output"].get("discarded_writes", [])
@@ -217,7 +201,8 @@ def check_scripts(history: History) -> Iterator[str]:
     settled = [
         (history.writes[int(result["message"].split()[1])], result)
         for command in history.commands
-        for result in command["output"].get("settled_scripts", [])
+        for field in ("settled_scripts", "settled_claims")
+        for result in command["output"].get(field, [])
     ]
     for write, result in results + settled:
         row = history.rows.get(write["operation"])
@@ -229,6 +214,8 @@ def check_scripts(history: History) -> Iterator[str]:
         ):
             yield f"script result: operation {write['operation']} returned {result['rows']} for {row}"
     settled_operations = {write["operation"] for write, _ in settled}
+    # A command can be killed after its output.
+    settled_operations |= {key for key, it in history.writes.items() if "rows" in it["output"]}
     for operation, write in history.writes.items():
         is_in_doubt = write["action"] in ("claim", "script") and get_outcome(write) == "unknown"
         if not is_in_doubt or operation not in history.rows:
@@ -242,15 +229,8 @@ def check_scripts(history: History) -> Iterator[str]:
         read = history.find_observation(write, sync["time"])
         if read and operation not in read["operations"]:
             yield f"settlement: operation {operation} appeared after the sync at {sync['time']}"
-        # The manual tells an agent to repeat a script for which no sync prints a result.
-        is_interrupted = any(
-            has_lost_output(it) for it in (write, *later) if it["begin"] < sync["time"]
-        )
-        if (
-            write["action"] == "script"
-            and not is_interrupted
-            and operation not in settled_operations
-        ):
+        # The manual tells an agent to repeat a request for which no sync prints a result.
+        if operation not in settled_operations:
             yield f"settlement: no command printed the result of operation {operation}"
 
 

@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from history import UNKNOWN_OUTCOMES
 from machines import Host, Json, Recorder, run_shell
 from schema import ISSUE_COUNT, render_observation, summarize_observation
 
@@ -232,14 +233,19 @@ class Agent:
         self.write_rows()
         copy = f"{self.host.name}/copy-{next(operation_ids)}"
         if run_shell(f"cp -a {self.directory} {copy} && sync -f {copy} && echo ok", check=False):
-            arguments = ("sync", "--on-conflict", self.side)
-            thread = threading.Thread(
-                target=self.run_command, args=arguments, kwargs={"directory": copy}
-            )
+            thread = threading.Thread(target=self.sync_copy, args=[copy])
             thread.start()
             self.sync_clone()
             thread.join()
         run_shell(f"rm -rf {copy}", check=False)
+
+    def sync_copy(self, directory: str) -> None:
+        """Repeats a sync that has lost its output, because the copy is deleted with its outcomes."""
+        for _ in range(30):
+            code, _ = self.run_command("sync", "--on-conflict", self.side, directory=directory)
+            if code not in (*UNKNOWN_OUTCOMES, "unavailable"):
+                return
+            time.sleep(0.3)
 
     def restore_clone(self) -> None:
         """Puts back files of the clone that hold a commit as unsent, after the remote has accepted it."""

@@ -20,11 +20,6 @@ def get_message(command: Json) -> str:
     return str(command["output"].get("error", {}).get("message", command["stderr"]))
 
 
-def has_lost_output(command: Json) -> bool:
-    """Returns whether the command, or the daemon's worker that ran it, ended before it could print."""
-    return command["code"] in UNKNOWN_OUTCOMES or "worker was killed" in get_message(command)
-
-
 def get_outcome(command: Json) -> str:
     """Returns "applied", "refused" or "unknown" for the write of a command."""
     code, message = command["code"], get_message(command)

@@ -115,6 +115,9 @@ class Recorder:
             process.send_signal(random.choice([signal.SIGKILL, signal.SIGTERM]))
             process.wait()
             code = "killed" if kill_after_s else "timeout"
+            # The clone does not repeat an outcome that the command has printed.
+            with suppress(subprocess.TimeoutExpired, ValueError):
+                output = json.loads(process.communicate(timeout=COMMAND_TIMEOUT_S)[0])
         except ValueError:
             code = "crash"
             stderr += f" status {process.returncode}, stdout {stdout[:300]}"

@@ -61,10 +61,7 @@ def report_late_writes(history: History, action: str) -> None:
 
 def hide_script_result(history: History) -> None:
     write = list_writes(history, "script")[0]
-    write.update(code="unavailable", output={"error": {"message": "it may have run"}})
-    for command in history.commands_by_agent[write["agent"]]:
-        if command["code"] != "ok" and command is not write:
-            command.update(code="usage", output={}, stderr="")
+    write.update(code="killed", output={})
 
 
 def swap_tickets(history: History) -> None:
@@ -75,6 +72,12 @@ def swap_tickets(history: History) -> None:
 def remove_discarded_writes(history: History) -> None:
     for command in history.commands:
         command["output"].pop("discarded_writes", None)
+
+
+def kill_resolving_commands(history: History) -> None:
+    for command in history.commands:
+        if "discarded_writes" in command["output"]:
+            command.update(code="killed", output={})
 
 
 def swap_lines(history: History) -> None:
@@ -115,6 +118,7 @@ CORRUPTIONS: list[tuple[str, Corruption]] = [
     ("token", lambda it: get_first_commit(it).update(is_unauthorized=True)),
     ("convergence", lambda it: it.final["roots"].append("other")),
     ("silent loss", remove_discarded_writes),
+    ("silent loss", kill_resolving_commands),
     ("resolution", lambda it: get_last_pull(it).update(cells=[-1])),
     ("side", lambda it: [event.update(side="ours") for event in it.list_events("agent")]),
     ("rows: {", lambda it: it.rows[get_first_commit(it)["operation"]].update(delta=0)),

@@ -101,6 +101,9 @@ fn check_delivery(has_upgrades: bool) {
         if is_claim_refused {
             assert_fails(clone.try_sync(), ErrorCode::SchemaVersion);
             assert_eq!(clone.get_status_without_root().unwrap().claim_in_doubt, None);
+            // An accepted claim gives that error too, so the first complete sync reports the loss.
+            let result = clone.migrate_and_sync(None, ConflictPolicy::Stop);
+            assert!(matches!(result, Err(anabranch_client::Error::ClaimLost(_))), "{result:?}");
         }
         let result = clone.migrate_and_sync(None, ConflictPolicy::Choose(Side::Ours));
         result.unwrap_or_else(|error| panic!("{name}: {error}"));

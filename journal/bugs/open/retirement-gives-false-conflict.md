@@ -16,3 +16,6 @@ If a key is no plain copy of the source's cells, `find_key_inputs` takes all of 
 ## What to try
 
 The plan's selecting columns are a smaller set. They do not hold for an irreproducible migration, which shares this code. It was not attempted.
+
+Seed 3845 of the generator fails with such a conflict for a reference, and is the only one of the seeds 3,600 to 4,799 that fails. By the code,
+`list_input_columns` there takes every column of the joined table for an input. That was not confirmed.

@@ -372,3 +372,8 @@ fn newer_writes_stay_with_their_rows_through_copies_rekeys_and_retirements() {
         run_with_timeout(move || run_seed(seed))
     });
 }
+
+#[test]
+fn copy_without_lineage_does_not_pass_to_the_row_that_an_earlier_rekey_gives_its_source_key() {
+    run_seeds(vec![2825, 2851], run_seed);
+}

@@ -533,13 +533,19 @@ impl RedirectFinder<'_> {
         Ok(true)
     }
 
-    /// Returns whether a foreign key of this or a later version may refer to rows of `table`.
+    /// Returns whether a foreign key of this or a later version may refer to rows of `table`, or a later
+    /// migration may copy them without lineage. Both know such a row only by its key.
     fn may_be_referenced(&self, table: TableId) -> Result<bool> {
         let ConsequenceCheck { history, after, version, .. } = self.check;
         let mut tables = BTreeSet::from([table]);
         for later in (version.0..=after.get_version().0).map(SchemaVersion) {
             if later > version {
-                history.get_plan(after, later)?.get_data_flow().add_dependent_tables(&mut tables);
+                let plan = history.get_plan(after, later)?;
+                let data_flow = plan.get_data_flow();
+                if tables.iter().any(|&table| !data_flow.list_untraced_targets(table).is_empty()) {
+                    return Ok(true);
+                }
+                data_flow.add_dependent_tables(&mut tables);
             }
             let schema = history.get_schema(after, later)?;
             if tables.iter().any(|&table| schema.list_references_to(table).next().is_some()) {

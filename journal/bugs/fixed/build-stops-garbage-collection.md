@@ -33,3 +33,9 @@ A command still holds its guards while it propagates the store's result, and a n
 
 The script, `jobs.rs` of the store's tests, `no_command_stops_garbage_collection_while_it_runs_a_migration`, `node_collects_garbage_while_a_migration_runs` and
 `collections_keep_what_a_waiting_or_running_build_needs`.
+
+The script's first limit, three times the size after the clone, failed in 3 of 7 runs with the fix. Its updates replace every note while the build pins the old ones, so 99 MB are live, as `gc` shows.
+The limit of 147 MB was thus below the 1.5 times the live size at which a collection is due. Automatic collections left 145 to 208 MB.
+
+The script now allows three times the live size, as its control always did, and applies the first limit after a `gc` during the build. Its history and sizes are unchanged. The code before the fix leaves 489 MB and fails it.
+Inserting the notes after the start of the build did not help, because the log then keeps the trees of that commit.

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # The switch does not wait for a store whose build has made no progress for 2 minutes, here because `migrate --prepare` is paused.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 is_building() { compgen -G "store/*/migration-*.progress" >/dev/null; }
 has_read_input() { (($(awk '{ print $14 }' "/proc/$prepare_id/stat") > 30)); }
 has_switched() { ! kill -0 $upgrade_id 2>/dev/null; }

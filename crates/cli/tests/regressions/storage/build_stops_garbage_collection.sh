@@ -3,7 +3,7 @@
 . "$(dirname "$0")/../common.sh"
 measure_size() { du -sk store/segments | cut -f 1; }
 is_building() { compgen -G "store/*/migration-*" >/dev/null; }
-is_small() { run_command reader pull; commit_sql reader "UPDATE jobs SET cost = cost + 1 WHERE id = 1"; (($(measure_size) < 3 * initial_size)); }
+is_small() { run_command reader pull; commit_sql reader "UPDATE jobs SET cost = cost + 1 WHERE id = 1"; (($(measure_size) < 3 * live_size)); }
 
 initialize_cluster 1
 set_node_limit query_cpu_seconds 3600
@@ -16,7 +16,10 @@ push_sql writer "$(render_series 20000) INSERT INTO jobs SELECT i, 2000000 FROM 
 run_command . clone "$cluster_url/a" reader --store store
 run_command reader pull
 initial_size=$(measure_size)
+live_size=$initial_size
 if [ -z "${CONTROL:-}" ]; then
+  # The build needs its input, and the updates replace every note, so both copies are live.
+  live_size=$((2 * initial_size))
   "$binary" -C a push --upgrade --stage >&2 &
   wait_until 30 is_building || fail_setup "the daemon does not build the version"
 fi
@@ -27,4 +30,7 @@ for index in {1..120}; do
 done
 wait_until 20 is_small
 [ -n "${CONTROL:-}" ] || is_building || fail_setup "the build has ended"
-assert_ratio "KiB of the store / KiB after the clone" "$(measure_size)" "$initial_size" 3
+assert_ratio "KiB of the store / live KiB" "$(measure_size)" "$live_size" 3
+run_command reader gc
+[ -n "${CONTROL:-}" ] || is_building || fail_setup "the build has ended"
+assert_ratio "KiB of the store after gc / KiB after the clone" "$(measure_size)" "$initial_size" 3

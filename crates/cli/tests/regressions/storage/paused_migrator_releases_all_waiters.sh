@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # If the process that migrates a store is paused, one of the waiting clones takes over and the others reuse its result.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs /usr/bin/time
 export ANABRANCH_DAEMON=off
 has_started() { compgen -G "store/*/migration-*" >/dev/null; }

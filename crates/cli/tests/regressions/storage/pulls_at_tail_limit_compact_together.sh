@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # If several clones of a store pull at the tail's limit, here after 40 minutes without a daemon, one of them compacts.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs faketime strace
 is_following() { "$binary" -C agent1 pull >&2 && "$binary" -C agent1 daemon status --json | jq -e '.branches[0]' >/dev/null; }
 # Each read takes 1 ms, as on a cloud disk with a cold page cache.

@@ -76,6 +76,8 @@ pub struct SyncOutput {
     pub acknowledged_commits: Vec<String>,
     pub pulled_commit_count: u64,
     pub resolved_conflict_count: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outcome_ids: Vec<String>,
     pub bytes_sent: u64,
     pub bytes_received: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]

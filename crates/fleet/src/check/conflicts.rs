@@ -38,6 +38,8 @@ impl<'a> ContestedCells<'a> {
     pub fn check_reports(&self, history: &History, verdict: &mut Verdict) {
         let mut records_by_clone: HashMap<u32, Vec<&Record>> = HashMap::new();
         let mut pending_counts: HashMap<u32, u64> = HashMap::new();
+        // A power loss can repeat a resolution's report, with the same ID.
+        let mut counts_by_outcome: HashMap<&str, u64> = HashMap::new();
         for record in history.records {
             records_by_clone.entry(record.clone).or_default().push(record);
             match &record.operation {
@@ -51,7 +53,12 @@ impl<'a> ContestedCells<'a> {
                         Some(_) => pending_counts.remove(&record.clone),
                         None => pending_counts.get(&record.clone).copied(),
                     };
-                    let (limit, count) = (limit.unwrap_or(0), record.get_resolved_conflict_count());
+                    let (mut limit, count) =
+                        (limit.unwrap_or(0), record.get_resolved_conflict_count());
+                    for id in output.iter().flat_map(|output| &output.outcome_ids) {
+                        limit += counts_by_outcome.get(id.as_str()).unwrap_or(&0);
+                        counts_by_outcome.entry(id).or_insert(count);
+                    }
                     verdict.add_check(Promise::NoFalseErrors, count <= limit, || {
                         let sync = describe_record(record);
                         format!("{sync} resolved {count} conflicts for {limit} contested writes")

@@ -313,10 +313,14 @@ impl<'a> Worker<'a> {
                 outcome if outcome.is_version_refusal() => {
                     self.client.execute_command(&["migrate"])?;
                 }
-                outcome if outcome.is_conflict() => {
+                outcome @ Outcome::Error { message, .. } if outcome.is_conflict() => {
                     if !self.resolve_conflicts()? {
-                        let mut pending = self.writes.iter_mut().filter(is_pending);
-                        let claim = pending.rfind(|write| is_claim(write));
+                        // The error also names a claim that was killed after its clone had discarded it.
+                        let claim = self.writes.iter_mut().rfind(|write| {
+                            is_claim(write)
+                                && write.acknowledgement_time.is_none()
+                                && message.contains(&format!("{:?}", write.name))
+                        });
                         let describe = || format!("no conflict and no claim explains {outcome:?}");
                         claim.with_context(describe)?.is_discarded = true;
                     }

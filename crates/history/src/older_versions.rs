@@ -47,6 +47,10 @@ impl History {
                     self.apply_version_effects(&mut branch, version, &batch)?;
                 }
                 branch.spill_trees(nodes)?;
+                // Neither an upgrade nor a late commit follows.
+                if batch.last().is_some_and(|it| it.get_end_position() > later.late_end_position) {
+                    break;
+                }
             }
         }
         self.refresh_runs(&branch)

@@ -8,7 +8,6 @@ use anabranch_table::SchemaVersion;
 
 use crate::compaction::BackgroundCompactor;
 use crate::upgrade_builder::UpgradeBuilder;
-use crate::wide_mirrors::WideMirrorRefresher;
 use crate::{
     MirrorError, MirrorStore, Mirrors, RemoteLog, Result, RunCache, VersionRange, Warning,
 };
@@ -32,7 +31,6 @@ pub struct FetchDaemon {
     left_version: Option<SchemaVersion>,
     next_batch_time: Instant,
     builder: UpgradeBuilder,
-    wide_mirror: WideMirrorRefresher,
 }
 
 impl FetchDaemon {
@@ -47,7 +45,6 @@ impl FetchDaemon {
             left_version: None,
             next_batch_time: Instant::now(),
             builder: UpgradeBuilder::new(),
-            wide_mirror: WideMirrorRefresher::default(),
         }
     }
 
@@ -110,7 +107,6 @@ impl FetchDaemon {
             store.request_compaction(&left.branch);
         }
         self.builder.follow_reply(&mirrors, &mirror.branch, &reply);
-        self.wide_mirror.start_if_due(&mirrors, mirror.branch.get_version());
         let next = reply.chain.get(mirror.branch.get_version().0 as usize);
         self.is_superseded = next.is_some();
         match next {

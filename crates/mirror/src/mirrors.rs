@@ -93,7 +93,7 @@ impl Mirrors {
     /// Like [`Catalog::find_start`], after composing a mirror of several versions from the store's others.
     fn find_recent_start(&self, range: VersionRange) -> Result<Option<Mirror>> {
         // If that fails, the pull replays the entries, and reports what is wrong with them.
-        self.catalog.compose_mirror(range, false).ok();
+        self.catalog.compose_mirror(range).ok();
         self.catalog.find_start(range)
     }
 

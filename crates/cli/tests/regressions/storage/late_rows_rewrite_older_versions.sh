@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # An idle clone at an older version does not multiply the bytes that its store writes for the late rows of other hosts.
-# Cause: every 2 s, WideMirrorRefresher rewrites the rows, the indexes and the migration runs of all older versions.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine exclusive
 measure_size() { du -sb "$1/segments" | cut -f 1; }
@@ -22,6 +21,9 @@ run_command tested pull
 [ -z "${CONTROL:-}" ] || { run_command idle migrate; run_command idle pull; }
 run_command . clone "$cluster_url/a" baseline --store baseline.store
 for clone in tested baseline; do run_command $clone gc; wait_until 10 is_following $clone || fail_setup "no daemon follows for $clone"; done
+# The first write after `gc` creates a segment, whose empty index grows with the store. That must not count as rows.
+run_in_process push_sql a "UPDATE events SET status = 'closed' WHERE number = 4"
+for clone in tested baseline; do run_command $clone pull; done
 sleep 5
 tested_bytes=$(measure_size tested.store) baseline_bytes=$(measure_size baseline.store)
 for clone in writer{1..3}; do run_in_process run_command $clone push; sleep 4; done

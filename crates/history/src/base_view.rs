@@ -1,10 +1,11 @@
 //! One table of a version's base, with the lineage that traces its rows to older versions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 
 use anabranch_migrate::{Lineage, Source};
 use anabranch_table::{Key, Row, RowId, SchemaVersion, TableSchema};
-use anabranch_tree::Tree;
+use anabranch_tree::LayeredTree;
 
 use crate::changeset::get_column_index;
 use crate::{Branch, History, ObservedBase, Origin, Result, RowDelta};
@@ -15,12 +16,21 @@ pub(crate) struct LineageView<'a> {
     pub history: &'a History,
     /// Supplies the migration chain.
     pub branch: &'a Branch,
-    pub lineage: &'a BTreeMap<SchemaVersion, Lineage>,
+    /// Replaces the lineage of `branch`.
+    pub bulk_lineage: Option<&'a BTreeMap<SchemaVersion, Lineage>>,
 }
 
 impl<'a> LineageView<'a> {
     pub fn new(history: &'a History, branch: &'a Branch) -> Self {
-        Self { history, branch, lineage: &branch.lineage }
+        Self { history, branch, bulk_lineage: None }
+    }
+
+    /// Returns whether one of `versions` has a lineage.
+    fn has_lineage(&self, versions: impl RangeBounds<SchemaVersion>) -> bool {
+        match self.bulk_lineage {
+            Some(lineage) => lineage.range(versions).next().is_some(),
+            None => self.branch.lineage.range(versions).next().is_some(),
+        }
     }
 
     /// Returns the rows of the previous version that the base row `target` is a copy of.
@@ -31,20 +41,24 @@ impl<'a> LineageView<'a> {
         let lineage_map = &self.history.get_record(self.branch, version)?.lineage_map;
         // A bulk write keeps its lineage after a retirement.
         let is_released =
-            version <= self.branch.first_live_version && !self.lineage.contains_key(&version);
+            version <= self.branch.first_live_version && !self.has_lineage(version..=version);
         if is_released && !lineage_map.is_identity(target.table) {
             return Ok(Vec::new());
         }
-        let empty = Lineage::new();
-        let lineage = self.lineage.get(&version).unwrap_or(&empty);
-        Ok(lineage_map.get_sources(self.history.get_nodes(), lineage, target)?)
+        let nodes = self.history.get_nodes();
+        Ok(match (self.bulk_lineage, self.branch.lineage.get(&version)) {
+            (None, Some(lineage)) => lineage_map.get_sources(nodes, lineage, target)?,
+            (bulk_lineage, _) => {
+                let lineage = bulk_lineage.and_then(|lineage| lineage.get(&version));
+                lineage_map.get_sources(nodes, lineage.unwrap_or(&Lineage::new()), target)?
+            }
+        })
     }
 
     /// Returns whether the lineage up to `version` can give rows of `row`'s table other keys.
     pub fn is_traced(&self, version: SchemaVersion, row: &RowId) -> Result<bool> {
         let record = self.history.get_record(self.branch, version)?;
-        let has_lineage = version > self.branch.first_live_version
-            || self.lineage.range(..=version).next().is_some();
+        let has_lineage = version > self.branch.first_live_version || self.has_lineage(..=version);
         Ok(has_lineage && record.traced_tables.contains(&row.table))
     }
 
@@ -88,7 +102,7 @@ pub(crate) struct BaseView<'a> {
     pub lineage: LineageView<'a>,
     pub version: SchemaVersion,
     pub table: &'a TableSchema,
-    pub rows: Tree,
+    pub rows: LayeredTree,
 }
 
 impl<'a> BaseView<'a> {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_base::{HASH_LENGTH, Record, compute_hash, encode};
+use anabranch_base::{DecodeError, HASH_LENGTH, Record, compute_hash, decode, encode};
 use anabranch_migrate::{Lineage, MigrationRun, Plan};
 use anabranch_table::{CanonicalTables, ChainHash, SchemaVersion, TableId, TableTrees};
 use anabranch_tree::{LayeredTree, NodeStore, Tree, VisitTrees, persist_trees};
@@ -31,7 +31,7 @@ pub struct VersionInfo {
 pub(crate) struct VersionState {
     pub head: BTreeMap<TableId, TableTrees>,
     /// The non-empty primary trees of the migration's output.
-    pub base: BTreeMap<TableId, Tree>,
+    pub base: BTreeMap<TableId, LayeredTree>,
     /// The migration's state for some earlier head of the previous version. It is a cache that
     /// propagation brings up to date; present only while the previous version is held, and unless
     /// the migration is irreproducible.
@@ -43,15 +43,57 @@ impl VersionState {
         self.head.get(&table).map(|trees| trees.rows.clone()).unwrap_or_default()
     }
 
-    pub fn get_base_tree(&self, table: TableId) -> Tree {
+    pub fn get_base_tree(&self, table: TableId) -> LayeredTree {
         self.base.get(&table).cloned().unwrap_or_default()
     }
 }
 
 /// Returns the non-empty primary trees of `tables`.
-pub(crate) fn collect_rows_trees(tables: &CanonicalTables) -> BTreeMap<TableId, Tree> {
-    let trees = tables.iter().map(|(&table, trees)| (table, trees.rows.clone()));
-    trees.filter(|(_, rows)| !rows.is_empty()).collect()
+pub(crate) fn collect_rows_trees(tables: &CanonicalTables) -> BTreeMap<TableId, LayeredTree> {
+    let trees = tables.iter().filter(|(_, trees)| !trees.rows.is_empty());
+    trees.map(|(&table, trees)| (table, trees.rows.clone().into())).collect()
+}
+
+/// Returns the lineage of `run` as a branch holds it.
+pub(crate) fn collect_lineage_trees(run: &MigrationRun) -> Lineage<LayeredTree> {
+    run.get_lineage().iter().map(|(&step, tree)| (step, tree.clone().into())).collect()
+}
+
+/// Returns whether two bases or two lineages have the same trees, whatever their layers.
+pub(crate) fn has_equal_trees<K: PartialEq>(
+    nodes: &NodeStore,
+    left: &BTreeMap<K, LayeredTree>,
+    right: &BTreeMap<K, LayeredTree>,
+) -> Result<bool> {
+    if left.keys().ne(right.keys()) {
+        return Ok(false);
+    }
+    for (left, right) in left.values().zip(right.values()) {
+        if !left.has_equal_entries(nodes, right)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Returns the canonical trees of `lineage`. Large results are written at once.
+pub(crate) fn compact_lineage(
+    nodes: &NodeStore,
+    lineage: &Lineage<LayeredTree>,
+) -> Result<Lineage> {
+    let nodes = nodes.with_write_through();
+    lineage.iter().map(|(&step, tree)| Ok((step, tree.compact(&nodes)?))).collect()
+}
+
+/// Returns a value that has the encoding of the canonical trees of `trees`, without building those.
+fn compute_roots<'a, K: Ord + Serialize>(
+    nodes: &NodeStore,
+    trees: &'a BTreeMap<K, LayeredTree>,
+) -> Result<impl Serialize + use<'a, K>> {
+    let compute_root = |(key, tree): (&'a K, &LayeredTree)| {
+        Ok((key, tree.compute_root_hash(nodes)?.map(|hash| (hash, tree.len()))))
+    };
+    trees.iter().map(compute_root).collect::<Result<BTreeMap<_, _>>>()
 }
 
 /// An immutable state of a branch. Cloning is cheap. The default is the empty database.
@@ -76,7 +118,7 @@ pub struct Branch {
     pub(crate) versions: BTreeMap<SchemaVersion, VersionState>,
     /// The non-empty reverse lookups of each migration whose input version is live, up to the
     /// newest held version.
-    pub(crate) lineage: BTreeMap<SchemaVersion, Lineage>,
+    pub(crate) lineage: BTreeMap<SchemaVersion, Lineage<LayeredTree>>,
     /// The trees that entries name, by entry index, listed so that garbage collection keeps them.
     pub(crate) bulk_trees: BTreeMap<u64, Vec<Tree>>,
 }
@@ -202,7 +244,7 @@ impl Branch {
     /// Makes `run` the run of its version, and its output that version's base and lineage.
     pub(crate) fn set_run(&mut self, plan: &Plan, run: MigrationRun) -> Result<()> {
         let version = plan.schema().version;
-        self.set_lineage(version, run.get_lineage().clone());
+        self.set_lineage(version, collect_lineage_trees(&run));
         let state = self.get_state_mut(version)?;
         (state.base, state.run) = (collect_rows_trees(run.get_output_tables()), Some(run));
         Ok(())
@@ -236,18 +278,18 @@ impl Branch {
             }
         };
         release(&mut self.log);
-        let mut trees = Vec::from_iter(self.bulk_trees.values_mut().flatten());
-        trees.extend(self.lineage.values_mut().flat_map(|lineage| lineage.values_mut()));
+        self.lineage.values_mut().flat_map(|lineage| lineage.values_mut()).for_each(release);
         for VersionState { head, base, run } in self.versions.values_mut() {
             for TableTrees { rows, indexes } in head.values_mut() {
                 indexes.values_mut().chain([rows]).for_each(release);
             }
-            trees.extend(base.values_mut());
+            base.values_mut().for_each(release);
             if let Some(run) = run.as_mut().filter(|run| nodes.has_written_trees(*run)) {
                 *run = run.to_stored();
             }
         }
-        for tree in trees.into_iter().filter(|tree| nodes.has_written_trees(*tree)) {
+        let trees = self.bulk_trees.values_mut().flatten();
+        for tree in trees.filter(|tree| nodes.has_written_trees(*tree)) {
             *tree = tree.to_stored();
         }
     }
@@ -277,6 +319,29 @@ impl Branch {
             *trees = trees.compact(nodes)?.into();
         }
         Ok(())
+    }
+
+    /// Builds the canonical trees of the base and the lineage of `version`.
+    pub(crate) fn compact_base(&mut self, nodes: &NodeStore, version: SchemaVersion) -> Result<()> {
+        let base = self.versions.get_mut(&version).into_iter().flat_map(|it| it.base.values_mut());
+        let lineage = self.lineage.get_mut(&version).into_iter().flat_map(|it| it.values_mut());
+        for tree in base.chain(lineage) {
+            *tree = tree.compact(nodes)?.into();
+        }
+        Ok(())
+    }
+
+    /// Returns whether a tree that the base hash of `version` covers has deltas.
+    pub(crate) fn has_base_deltas(&self, version: SchemaVersion) -> bool {
+        let base = self.versions.get(&version).into_iter().flat_map(|it| it.base.values());
+        let lineage = self.lineage.get(&version).into_iter().flat_map(|it| it.values());
+        base.chain(lineage).any(|tree| tree.as_canonical().is_none())
+    }
+
+    /// Returns the trees of all bases and lineages.
+    pub(crate) fn list_base_trees(&self) -> impl Iterator<Item = &LayeredTree> {
+        let bases = self.versions.values().flat_map(|state| state.base.values());
+        bases.chain(self.lineage.values().flat_map(|lineage| lineage.values()))
     }
 
     /// Marks `version` and all older ones as retired and releases what only they needed.
@@ -317,7 +382,11 @@ impl Branch {
         self.versions.get_mut(&version).ok_or(HistoryError::VersionNotHeld(version))
     }
 
-    pub(crate) fn set_lineage(&mut self, version: SchemaVersion, mut lineage: Lineage) {
+    pub(crate) fn set_lineage(
+        &mut self,
+        version: SchemaVersion,
+        mut lineage: Lineage<LayeredTree>,
+    ) {
         lineage.retain(|_, tree| !tree.is_empty());
         if lineage.is_empty() {
             self.lineage.remove(&version);
@@ -327,14 +396,34 @@ impl Branch {
     }
 
     /// Returns the hash of everything that the migration to `version` outputs.
-    pub(crate) fn compute_base_hash(&self, version: SchemaVersion) -> Result<[u8; HASH_LENGTH]> {
-        Ok(compute_hash(&encode(&(&self.get_state(version)?.base, self.lineage.get(&version)))))
+    pub(crate) fn compute_base_hash(
+        &self,
+        nodes: &NodeStore,
+        version: SchemaVersion,
+    ) -> Result<[u8; HASH_LENGTH]> {
+        let base = compute_roots(nodes, &self.get_state(version)?.base)?;
+        let lineage = self.lineage.get(&version).map(|it| compute_roots(nodes, it)).transpose()?;
+        Ok(compute_hash(&encode(&(base, lineage))))
     }
 }
 
 impl Record for Branch {
     const NAME: &'static str = "branch";
-    const FORMAT_VERSION: u8 = 1;
+    /// Version 2 allows deltas in bases and lineages. The encoding is otherwise that of version 1.
+    const FORMAT_VERSION: u8 = 2;
+
+    /// A branch without such deltas stays in version 1, so that it keeps its hash.
+    fn to_record(&self) -> Vec<u8> {
+        let has_version_1 = self.list_base_trees().all(|tree| tree.as_canonical().is_some());
+        encode(&(if has_version_1 { 1 } else { Self::FORMAT_VERSION }, self))
+    }
+
+    fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        match version {
+            1 => decode(Self::NAME, body),
+            _ => Err(DecodeError::from_unsupported_version::<Self>(version)),
+        }
+    }
 }
 
 impl VisitTrees for Branch {

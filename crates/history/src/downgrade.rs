@@ -8,7 +8,7 @@ use anabranch_table::{
     Column, ColumnId, Key, MergeRule, Row, RowChange, RowId, Schema, SchemaVersion, Snapshot,
     TableId, TableSchema, Value,
 };
-use anabranch_tree::{LayeredTree, NodeStore, Tree, persist_trees};
+use anabranch_tree::{LayeredTree, NodeStore, persist_trees};
 use itertools::Itertools;
 
 use crate::base_view::BaseView;
@@ -121,7 +121,7 @@ pub(crate) struct TableConverter<'a> {
     pub target: BaseView<'a>,
     /// The table's rows in the migration's input and output.
     input_rows: LayeredTree,
-    output_rows: Tree,
+    output_rows: LayeredTree,
 }
 
 impl<'a> TableConverter<'a> {

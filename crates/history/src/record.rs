@@ -11,6 +11,7 @@ use anabranch_table::{ColumnId, RowChange, SchemaVersion, Snapshot, TableSchema,
 use anabranch_tree::{LayeredTree, Tree, persist_trees};
 
 use crate::base_view::{BaseView, LineageView};
+use crate::branch::compact_lineage;
 use crate::effect::{TreeEffect, VersionEffect};
 use crate::{
     AcceptedCommit, Ancestors, Branch, BulkWrite, Changeset, Commit, Entry, History, Result,
@@ -108,14 +109,16 @@ pub(crate) fn record_bulk_write(
     let LineageView { history, branch, .. } = base.lineage;
     let is_traced =
         history.get_record(branch, base.version)?.traced_tables.contains(&base.table.id);
-    let mut lineage = branch.lineage.clone();
-    lineage.retain(|&version, _| is_traced && version <= base.version);
+    let mut lineage = BTreeMap::new();
+    for (&version, trees) in branch.lineage.range(..=base.version).filter(|_| is_traced) {
+        lineage.insert(version, compact_lineage(history.get_nodes(), trees)?);
+    }
     let [before, after] = compact_pair(history, &before, &after)?;
     let write = BulkWrite {
         is_legacy: false,
         before,
         after,
-        base: base.rows.clone(),
+        base: base.rows.compact(&history.get_nodes().with_write_through())?,
         lineage,
         read_columns,
         key_updates: Tree::default(),

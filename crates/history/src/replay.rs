@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 use anabranch_base::format_hash;
 use anabranch_migrate::MigrationRun;
 use anabranch_table::{Key, RowChange, SchemaVersion, TableId, TableSchema};
-use anabranch_tree::{DeltaScope, Direction, Edit, LayeredTree, NodeStore, Tree, map_batch};
+use anabranch_tree::{
+    Change, DeltaScope, Direction, Edit, LayeredTree, NodeStore, Tree, map_batch,
+};
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use crate::changeset::{edit_rows, read_row};
+use crate::changeset::read_row;
 use crate::effect::{TreeEffect, VersionEffect};
 use crate::history::get_table;
 use crate::log::PARALLEL_ENTRY_COUNT;
@@ -103,19 +105,24 @@ impl History {
     pub fn apply_entries(&self, branch: &Branch, entries: &[Entry]) -> Result<Branch> {
         let branch = self.apply_unverified_entries(branch, entries)?;
         for &version in branch.versions.keys() {
+            self.verify_last_base(&branch, entries, version)?;
             self.verify_last_root(&branch, entries, version)?;
         }
         Ok(branch)
     }
 
-    /// Like [`History::apply_and_write_entries`], but the changes of the log and of the newest head
-    /// become deltas of `scope`. That head is unverified until [`History::compact_branch`].
+    /// Like [`History::apply_and_write_entries`], but the changes of the log, of the lineage, and of the
+    /// newest head and base become deltas of `scope`. They are unverified until [`History::compact_branch`].
     pub fn defer_entries(
         &self,
         branch: &Branch,
         entries: &[Entry],
         scope: DeltaScope,
     ) -> Result<Branch> {
+        // A retirement releases lineage, without which no base hash can be computed.
+        if entries.iter().any(|entry| entry.get_retired_version().is_some()) {
+            self.verify_deferred_bases(branch, branch)?;
+        }
         let nodes = self.get_nodes().with_write_through().with_deferred_edits(scope);
         let mut branch = self.with_nodes(&nodes).apply_unverified_entries(branch, entries)?;
         // An older head is the input of a migration, which reads canonical trees.
@@ -123,12 +130,16 @@ impl History {
             (branch.get_oldest_held_version().0..branch.get_version().0).map(SchemaVersion)
         {
             branch.compact_head(&nodes, version)?;
+            branch.compact_base(&nodes, version)?;
             self.verify_last_root(&branch, entries, version)?;
+        }
+        for &version in branch.versions.keys().filter(|&&it| !branch.has_base_deltas(it)) {
+            self.verify_last_base(&branch, entries, version)?;
         }
         Ok(branch)
     }
 
-    /// Like [`History::apply_entries`], but verifies only the bases.
+    /// Like [`History::apply_entries`], but verifies only the hash chain.
     fn apply_unverified_entries(&self, branch: &Branch, entries: &[Entry]) -> Result<Branch> {
         if let Some(entry) = entries.iter().find(|entry| !entry.upgrades.is_empty()) {
             let message = format!("log entry {} is an upgrade", entry.get_index());
@@ -144,16 +155,6 @@ impl History {
             branch.retire(version);
         }
         self.apply_effects(&mut branch, entries.iter(), Direction::Forward)?;
-        for &version in branch.versions.keys() {
-            let mut effects =
-                entries.iter().rev().filter_map(|e| Some((e, e.get_effect(version)?)));
-            // A base hash covers lineage, which is released once the previous version is retired.
-            if let Some((entry, effect)) = effects.find(|(_, effect)| effect.base.is_some())
-                && version > branch.first_live_version
-            {
-                verify_base(&branch, entry, effect)?;
-            }
-        }
         Ok(branch)
     }
 
@@ -186,7 +187,7 @@ impl History {
         let run = plan.propagate_outdated(self.get_context(), run, &input)?;
         self.install_version(&mut branch, &plan, run);
         self.verify_root(&branch, entry, effect)?;
-        verify_base(&branch, entry, effect)?;
+        self.verify_base(&branch, entry, effect)?;
         Ok(branch)
     }
 
@@ -338,13 +339,16 @@ impl History {
         }
         for (table_id, mut effect) in base_effects {
             let table = get_table(&head.schema, table_id)?;
-            let replacement = effect.replacement.take().map(|rows| (table_id, rows));
+            let replacement = effect.replacement.take().map(|rows| (table_id, rows.into()));
             branch.get_state_mut(version)?.base.extend(replacement);
             loop {
                 let rows = branch.get_state_mut(version)?.base.entry(table_id).or_default();
-                let changes =
-                    effect.take_row_changes(nodes, table, &rows.clone().into(), direction)?;
-                *rows = edit_rows(nodes, table, rows, changes)?;
+                let changes = effect.take_row_changes(nodes, table, rows, direction)?;
+                let changes = changes.into_iter().map(|RowChange { key, before, after }| Change {
+                    edit: Edit { key: key.0, value: after.map(|row| table.encode_row(&row)) },
+                    existed: before.is_some(),
+                });
+                *rows = rows.apply_changes(nodes, &changes.collect_vec())?;
                 if effect.changes.is_empty() {
                     break;
                 }
@@ -369,7 +373,8 @@ impl History {
         }
         let mut lineage = branch.lineage.get(&version).cloned().unwrap_or_default();
         for (step, mut effect) in step_effects {
-            let tree = effect.replacement.take().or(lineage.remove(&step)).unwrap_or_default();
+            let replacement = effect.replacement.take().map(LayeredTree::from);
+            let tree = replacement.or(lineage.remove(&step)).unwrap_or_default();
             let changes = effect.sort_changes();
             let last_changes =
                 changes.chunk_by(|left, right| left.0 == right.0).filter_map(<[_]>::last);
@@ -377,24 +382,68 @@ impl History {
                 key: key.0.clone(),
                 value: if direction == Direction::Forward { after.clone() } else { before.clone() },
             });
-            lineage.insert(step, tree.apply(self.get_nodes(), &edits.collect_vec())?);
+            let (nodes, edits) = (self.get_nodes(), edits.collect_vec());
+            tree.get_canonical_layer().start_key_reads(nodes, edits.iter().map(|it| &it.key))?;
+            lineage.insert(step, tree.apply(nodes, &edits)?);
         }
         branch.set_lineage(version, lineage);
         Ok(())
     }
 
-    /// Computes the root hash of the newest version from its rows, and compares it with that of the
-    /// last held entry that changed the version.
+    /// Computes the root hash of the newest version from its rows, and the hash of each base that has
+    /// deltas. Compares each with that of the last held entry that changed it.
     pub fn verify_head(&self, branch: &Branch) -> Result<()> {
-        let nodes = self.get_nodes();
-        let indexes = branch.find_first_held_index(nodes)?..=branch.tip.index;
-        for entry in branch.read_entries(nodes, indexes, Direction::Backward)? {
-            let entry = entry?;
-            if let Some(effect) = entry.get_effect(branch.get_version()) {
-                return self.verify_root(branch, &entry, effect);
+        self.verify_newest_root(branch)?;
+        self.verify_deferred_bases(branch, branch)
+    }
+
+    /// Verifies the head of the newest version against the last held entry that changed it.
+    pub(crate) fn verify_newest_root(&self, branch: &Branch) -> Result<()> {
+        let version = branch.get_version();
+        let entry = self.find_last_entry(branch, |entry| entry.get_effect(version).is_some())?;
+        self.verify_last_root(branch, entry.as_slice(), version)
+    }
+
+    /// Verifies those bases of `branch` that have deltas in `layered`, which has the same rows.
+    pub(crate) fn verify_deferred_bases(&self, branch: &Branch, layered: &Branch) -> Result<()> {
+        for &version in branch.versions.keys() {
+            if version > branch.first_live_version && layered.has_base_deltas(version) {
+                let entry =
+                    self.find_last_entry(branch, |it| find_base_effect(it, version).is_some())?;
+                self.verify_last_base(branch, entry.as_slice(), version)?;
             }
         }
         Ok(())
+    }
+
+    fn find_last_entry(
+        &self,
+        branch: &Branch,
+        is_match: impl Fn(&Entry) -> bool,
+    ) -> Result<Option<Entry>> {
+        let nodes = self.get_nodes();
+        let indexes = branch.find_first_held_index(nodes)?..=branch.tip.index;
+        let mut entries = branch.read_entries(nodes, indexes, Direction::Backward)?;
+        entries.find(|entry| entry.as_ref().map_or(true, &is_match)).transpose()
+    }
+
+    /// Verifies the base of `version` against the last of `entries` that changed it, if any did.
+    fn verify_last_base(
+        &self,
+        branch: &Branch,
+        entries: &[Entry],
+        version: SchemaVersion,
+    ) -> Result<()> {
+        let last = entries.iter().rev().find_map(|it| Some((it, find_base_effect(it, version)?)));
+        // A base hash covers lineage, which is released once the previous version is retired.
+        let last = last.filter(|_| version > branch.first_live_version);
+        last.map_or(Ok(()), |(entry, effect)| self.verify_base(branch, entry, effect))
+    }
+
+    fn verify_base(&self, branch: &Branch, entry: &Entry, effect: &VersionEffect) -> Result<()> {
+        let expected = effect.base.as_ref().map(|base| base.hash).unwrap_or_default();
+        let actual = branch.compute_base_hash(self.get_nodes(), effect.version)?;
+        verify_hash("base hash", entry, effect, &expected, &actual)
     }
 
     /// Verifies `version` against the last of `entries` that changed it, if any did.
@@ -422,9 +471,9 @@ impl History {
     }
 }
 
-fn verify_base(branch: &Branch, entry: &Entry, effect: &VersionEffect) -> Result<()> {
-    let expected = effect.base.as_ref().map(|base| base.hash).unwrap_or_default();
-    verify_hash("base hash", entry, effect, &expected, &branch.compute_base_hash(effect.version)?)
+/// Returns the effect of `entry` on `version`, if it has a base hash.
+fn find_base_effect(entry: &Entry, version: SchemaVersion) -> Option<&VersionEffect> {
+    entry.get_effect(version).filter(|effect| effect.base.is_some())
 }
 
 fn verify_hash(

@@ -12,7 +12,7 @@ use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_table::{SchemaVersion, Snapshot, TableId};
 use anabranch_tree::{Direction, NodeStore};
 
-use crate::branch::{VersionState, collect_rows_trees};
+use crate::branch::{VersionState, collect_lineage_trees, collect_rows_trees, has_equal_trees};
 use crate::effect::{BaseEffect, VersionEffect};
 use crate::{Branch, Commit, Entry, History, HistoryError, Result};
 
@@ -37,9 +37,9 @@ impl Branch {
         for &table in old_state.head.keys().chain(state.head.keys()).collect::<BTreeSet<_>>() {
             let (old_rows, rows) = (old_state.get_head_tree(table), state.get_head_tree(table));
             if !old_rows.has_equal_entries(nodes, &rows)? {
-                let replaced = base.insert(table, rows.compact(nodes)?).unwrap_or_default();
+                let replaced = base.insert(table, rows.compact(nodes)?.into()).unwrap_or_default();
                 assert!(
-                    old_rows.has_equal_entries(nodes, &replaced.into())?,
+                    old_rows.has_equal_entries(nodes, &replaced)?,
                     "table {table} is an input of migration {version}"
                 );
             }
@@ -73,7 +73,12 @@ impl History {
                 plan if !includes_outdated && !plan.is_current(run) => continue,
                 plan => {
                     refreshed.compact_head(self.get_nodes(), plan.previous_schema().version)?;
-                    self.reproduce_base(&refreshed, &plan, run)?
+                    let run = self.reproduce_base(&refreshed, &plan, run)?;
+                    // The run has the canonical trees that a compaction of the base would build.
+                    if let Some(run) = run.as_ref().filter(|_| branch.has_base_deltas(version)) {
+                        refreshed.set_run(&plan, run.clone())?;
+                    }
+                    run
                 }
             };
             refreshed.replace_run(version, run);
@@ -112,16 +117,22 @@ impl History {
             return Ok(BTreeSet::new());
         };
         let schemas = [self.get_schema(left, version)?, self.get_schema(right, version)?];
-        let is_different = |&table: &TableId| {
+        let mut tables = BTreeSet::new();
+        for &table in schemas[0].tables.keys() {
             // Equal trees decode to other rows if an added column has another value.
             let [left_values, right_values] = schemas.each_ref().map(|schema| {
                 let columns = schema.get_table(table).into_iter().flat_map(|it| &it.columns);
                 columns.map(|column| &column.absent_value)
             });
-            left_state.get_base_tree(table) != right_state.get_base_tree(table)
-                || left_values.ne(right_values)
-        };
-        Ok(schemas[0].tables.keys().copied().filter(is_different).collect())
+            let [left_rows, right_rows] =
+                [left_state, right_state].map(|it| it.get_base_tree(table));
+            if left_values.ne(right_values)
+                || !left_rows.has_equal_entries(self.get_nodes(), &right_rows)?
+            {
+                tables.insert(table);
+            }
+        }
+        Ok(tables)
     }
 
     /// Returns whether `branch` holds a run whose migration this release has yet to check.
@@ -154,7 +165,10 @@ impl History {
     ) -> Result<Option<MigrationRun>> {
         let (version, context) = (plan.schema().version, self.get_context());
         let input = self.get_head_at(branch, plan.previous_schema().version)?;
-        if plan.is_current(run) && Some(run.get_input_root()) == input.get_root_hash() {
+        if plan.is_current(run)
+            && Some(run.get_input_root()) == input.get_root_hash()
+            && !branch.has_base_deltas(version)
+        {
             return Ok(Some(run.clone()));
         }
         if self.get_record(branch, version)?.lineage_map != *plan.lineage_map() {
@@ -166,11 +180,13 @@ impl History {
             Err(error) if matches!(error.get_code(), ErrorCode::Constraint | ErrorCode::Sql) => {
                 Ok(None)
             }
-            result => result.map(|run| {
-                let is_equal = collect_rows_trees(run.get_output_tables()) == *base
-                    && *run.get_lineage() == lineage;
-                is_equal.then_some(run)
-            }),
+            result => {
+                let (nodes, run) = (self.get_nodes(), result?);
+                let is_equal =
+                    has_equal_trees(nodes, &collect_rows_trees(run.get_output_tables()), base)?
+                        && has_equal_trees(nodes, &collect_lineage_trees(&run), &lineage)?;
+                Ok::<_, HistoryError>(is_equal.then_some(run))
+            }
         };
         Ok(match select_equal(plan.propagate(context, run, &input))? {
             // The result is final, so it must not rest on a run that may be damaged.
@@ -251,7 +267,9 @@ impl History {
         let (root_hash, base) = (head.get_root_hash(), collect_rows_trees(&tables));
         adopted.versions.insert(version, VersionState { head: head.tables, base, run: None });
         adopted.set_lineage(version, published.lineage.get(&version).cloned().unwrap_or_default());
-        let base = Some(BaseEffect::from_new_version(adopted.compute_base_hash(version)?));
+        let base = Some(BaseEffect::from_new_version(
+            adopted.compute_base_hash(self.get_nodes(), version)?,
+        ));
         let (head, observers) = Default::default();
         entry.effects.push(VersionEffect { version, root_hash, head, base, observers });
         adopted.append_entries(self.get_nodes(), &[entry])?;
@@ -291,7 +309,7 @@ impl History {
             (branch.get_state(SchemaVersion(version.0 - 1))?, branch.get_state(version)?);
         let mut tables = Vec::new();
         for &table in self.get_schema(branch, version)?.tables.keys() {
-            let base = output.get_base_tree(table).into();
+            let base = output.get_base_tree(table);
             if !input.get_head_tree(table).has_equal_entries(self.get_nodes(), &base)? {
                 tables.push(table);
             }
@@ -310,7 +328,7 @@ impl History {
         let (input, output) = (branch.get_state(previous)?, branch.get_state(version)?);
         let schema = self.get_schema(branch, previous)?;
         for table in tables.iter().filter_map(|&table| schema.get_table(table)) {
-            let base = output.get_base_tree(table.id).into();
+            let base = output.get_base_tree(table.id);
             // The earlier release may have changed a table that this one would leave alone.
             if plan.get_data_flow().is_input(table.id)
                 || !input.get_head_tree(table.id).has_equal_entries(self.get_nodes(), &base)?

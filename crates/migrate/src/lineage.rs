@@ -15,14 +15,16 @@ use std::ops::Bound;
 
 use anabranch_base::{DecodeError, decode, encode};
 use anabranch_table::{ColumnId, Key, RowId, Schema, TableId, split_key_cells};
-use anabranch_tree::{Direction, NodeStore, Tree};
+use anabranch_tree::{Direction, LayeredTree, NodeStore, Tree};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 
 /// The lineage trees of a run, by the index of their transition. Empty trees are omitted.
-pub type Lineage = BTreeMap<u32, Tree>;
+///
+/// A run has canonical trees. A mirror of a branch can have [`LayeredTree`]s.
+pub type Lineage<T = Tree> = BTreeMap<u32, T>;
 
 /// An input row that an output row is a copy of.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -150,10 +152,9 @@ impl LineageEntry {
 }
 
 /// The lineage tree of one step.
-#[derive(Clone, Copy)]
 pub(crate) struct LineageReader<'a> {
     pub nodes: &'a NodeStore,
-    pub tree: &'a Tree,
+    pub tree: LayeredTree,
     pub key_cell_count: usize,
 }
 
@@ -331,7 +332,7 @@ impl LineageMap {
     pub fn get_sources(
         &self,
         nodes: &NodeStore,
-        lineage: &Lineage,
+        lineage: &Lineage<impl Clone + Into<LayeredTree>>,
         target: &RowId,
     ) -> Result<Vec<Source>> {
         let Some(target_rules) = self.output_columns.get(&target.table) else {
@@ -352,7 +353,7 @@ impl LineageMap {
     pub fn get_exact_sources(
         &self,
         nodes: &NodeStore,
-        lineage: &Lineage,
+        lineage: &Lineage<impl Clone + Into<LayeredTree>>,
         target: &RowId,
     ) -> Result<Vec<RowId>> {
         let start =
@@ -424,7 +425,7 @@ impl LineageMap {
                         None => {
                             let readers = [&old_tree, &tree].map(|tree| LineageReader {
                                 nodes,
-                                tree,
+                                tree: tree.clone().into(),
                                 key_cell_count,
                             });
                             let members = list_common_identical_members(readers, &key)?;
@@ -466,7 +467,7 @@ impl LineageMap {
     fn trace(
         &self,
         nodes: &NodeStore,
-        lineage: &Lineage,
+        lineage: &Lineage<impl Clone + Into<LayeredTree>>,
         transition_count: usize,
         start: Source,
         includes_identical: bool,
@@ -483,7 +484,11 @@ impl LineageMap {
                     &Transition::Regroup { table, key_cell_count, unmoved, ref producers }
                         if table == source.row.table =>
                     {
-                        let tree = &lineage.get(&(index as u32)).cloned().unwrap_or_default();
+                        let tree = lineage
+                            .get(&(index as u32))
+                            .cloned()
+                            .map(Into::into)
+                            .unwrap_or_default();
                         trace_regroup(
                             LineageReader { nodes, tree, key_cell_count },
                             unmoved,

@@ -291,9 +291,12 @@ impl HeadMerger<'_> {
                 }
             }
         }
-        let is_adoptable = self.base.is_none()
-            && !bulk_writes.is_empty()
-            && bulk_writes.iter().all(|(table, write)| write.base == state.get_base_tree(*table));
+        let mut is_adoptable = self.base.is_none() && !bulk_writes.is_empty();
+        for (table, write) in &bulk_writes {
+            let (base, observed) = (state.get_base_tree(*table), write.base.clone().into());
+            is_adoptable =
+                is_adoptable && base.has_equal_entries(self.rows.reader.nodes, &observed)?;
+        }
         Ok(is_adoptable.then_some((first_position, bulk_writes)))
     }
 

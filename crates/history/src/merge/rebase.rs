@@ -8,9 +8,9 @@ use anabranch_tree::{LayeredTree, Tree};
 use bytes::Bytes;
 
 use super::OrConflicts;
-use crate::branch::{VersionState, collect_rows_trees};
+use crate::branch::{VersionState, collect_lineage_trees, collect_rows_trees};
 use crate::effect::{BaseEffect, LineageEffect, Relocations, TreeEffect};
-use crate::record::{is_bulk_difference, list_row_changes};
+use crate::record::{compact_pair, is_bulk_difference, list_row_changes};
 use crate::timeline::TimelineReader;
 use crate::{Branch, History, Result, RowDelta};
 
@@ -133,7 +133,7 @@ impl History {
     /// Adds the state of the new `version` to `branch`, from the run on the previous head.
     pub(crate) fn install_version(&self, branch: &mut Branch, plan: &Plan, run: MigrationRun) {
         let (head, version) = (run.get_output(plan).tables, plan.schema().version);
-        branch.set_lineage(version, run.get_lineage().clone());
+        branch.set_lineage(version, collect_lineage_trees(&run));
         let base = collect_rows_trees(run.get_output_tables());
         branch.versions.insert(version, VersionState { head, base, run: Some(run) });
     }
@@ -165,7 +165,9 @@ impl Rebaser<'_> {
             Err(conflicts) => return Ok(Err(conflicts)),
         };
         self.history.install_version(branch, &*self.history.get_plan(branch, self.version)?, run);
-        Ok(Ok(BaseEffect::from_new_version(branch.compute_base_hash(self.version)?)))
+        Ok(Ok(BaseEffect::from_new_version(
+            branch.compute_base_hash(self.reader.nodes, self.version)?,
+        )))
     }
 
     /// Updates the base, the lineage and the run, and adds the affected rows to `rebased`.
@@ -239,27 +241,23 @@ impl Rebaser<'_> {
         old_state: &VersionState,
         rebased: &mut RebasedRows,
     ) -> Result<(BaseEffect, Vec<RowId>)> {
-        let (state, hash) =
-            (branch.get_state(self.version)?, branch.compute_base_hash(self.version)?);
+        let (state, hash) = (
+            branch.get_state(self.version)?,
+            branch.compute_base_hash(self.reader.nodes, self.version)?,
+        );
         let (mut effect, mut changed_rows) =
             (BaseEffect { hash, ..BaseEffect::default() }, Vec::new());
         for table in self.history.get_schema(branch, self.version)?.tables.values() {
             let (before, after) =
                 (old_state.get_base_tree(table.id), state.get_base_tree(table.id));
-            if before == after {
+            if before.has_equal_entries(self.reader.nodes, &after)? {
                 continue;
             }
-            let Some(changes) = list_row_changes(
-                self.history,
-                table,
-                &before.clone().into(),
-                &after.clone().into(),
-            )?
-            else {
-                let trees = (before.clone().into(), after.clone().into());
+            let Some(changes) = list_row_changes(self.history, table, &before, &after)? else {
                 let keys =
-                    rebased.list_bulk_keys(self.history, &trees.0, &trees.1, changed_rows.len())?;
+                    rebased.list_bulk_keys(self.history, &before, &after, changed_rows.len())?;
                 changed_rows.extend(keys.into_iter().map(|key| RowId { table: table.id, key }));
+                let [before, after] = compact_pair(self.history, &before, &after)?;
                 effect.tables.insert(table.id, TreeEffect::Replace { before, after });
                 continue;
             };

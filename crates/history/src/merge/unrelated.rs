@@ -10,6 +10,7 @@ use anabranch_table::TableId;
 
 use super::Merged;
 use super::window::list_entries;
+use crate::branch::has_equal_trees;
 use crate::effect::TreeEffect;
 use crate::{Branch, Commit, Entry, History, Result, TableWrites};
 
@@ -70,7 +71,8 @@ impl History {
                 let input = self.get_head_at(&merged.branch, plan.previous_schema().version)?;
                 let Ok(run) = self.propagate(&plan, run, &input)? else { return Ok(None) };
                 merged.branch.set_run(&plan, run)?;
-                if merged.branch.get_state(version)?.base != expected_base {
+                let base = &merged.branch.get_state(version)?.base;
+                if !has_equal_trees(self.get_nodes(), base, &expected_base)? {
                     return Ok(None);
                 }
             }
@@ -78,7 +80,7 @@ impl History {
         for effect in &mut merged.entry.effects {
             effect.root_hash = self.get_head_at(&merged.branch, effect.version)?.get_root_hash();
             if let Some(base) = &mut effect.base {
-                base.hash = merged.branch.compute_base_hash(effect.version)?;
+                base.hash = merged.branch.compute_base_hash(self.get_nodes(), effect.version)?;
             }
         }
         Ok(Some(merged))

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::window::visit_entries;
+use crate::branch::compact_lineage;
 use crate::memory::{BATCH_ITEM_COUNT, list_batches};
 use crate::stamp::Stamp;
 use crate::timeline::TimelineReader;
@@ -310,6 +311,7 @@ impl Validator<'_> {
         self.require_traceable(version)?;
         let nodes = self.history.get_nodes();
         let known = self.branch.lineage.get(&version).cloned().unwrap_or_default();
+        let known = compact_lineage(nodes, &known)?;
         for (step, tree) in lineage {
             tree.validate(nodes, &known.get(step).cloned().unwrap_or_default()).map_err(reject)?;
         }
@@ -340,8 +342,9 @@ impl Validator<'_> {
         });
         self.validate_rows_tree(table, &write.before, earlier_rows.unwrap_or(&head))?;
         self.validate_rows_tree(table, &write.after, &write.before)?;
-        self.validate_rows_tree(table, &write.base, &state.get_base_tree(table.id))?;
         let nodes = self.history.get_nodes();
+        let base = state.get_base_tree(table.id).compact(&nodes.with_write_through());
+        self.validate_rows_tree(table, &write.base, &base.map_err(reject)?)?;
         for tree in write.list_key_trees() {
             tree.validate(nodes, &Tree::default()).map_err(reject)?;
         }

@@ -86,10 +86,10 @@ impl WriteReader<'_> {
                 continue;
             }
             let lineage = LineageView {
-                lineage: &bulk.lineage,
+                bulk_lineage: Some(&bulk.lineage),
                 ..LineageView::new(self.history, self.branch)
             };
-            let base = BaseView { lineage, version, table, rows: bulk.base.clone() };
+            let base = BaseView { lineage, version, table, rows: bulk.base.clone().into() };
             if let Some(write) = bulk.find_write(&base, key)? {
                 let index = writes.partition_point(|other| other.stamp.position < stamp.position);
                 writes.insert(index, DecodedWrite::new(table, stamp, write, true)?);

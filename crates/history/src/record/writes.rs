@@ -115,7 +115,9 @@ impl WriteRecorder<'_> {
         let Some(changes) = list_row_changes(self.history, table, &before, &after)? else {
             return Ok(None);
         };
-        base.rows.fetch_keys(nodes, changes.iter().map(|change| &change.key.0))?;
+        base.rows
+            .get_canonical_layer()
+            .fetch_keys(nodes, changes.iter().map(|change| &change.key.0))?;
         let entries: Vec<_> = match entries.is_empty() {
             true => Vec::new(),
             false => entries.scan(nodes).into_entries().try_collect()?,

@@ -11,6 +11,7 @@ mod guard_cost;
 mod hostile;
 mod identical_rows;
 mod large;
+mod late_deltas;
 mod late_work;
 mod leader_cost;
 mod legacy_writes;

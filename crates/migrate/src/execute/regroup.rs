@@ -161,10 +161,10 @@ impl StepExecutor<'_> {
         Ok(resolver.failures)
     }
 
-    pub(super) fn read_lineage<'b>(&'b self, state: &'b StepState) -> LineageReader<'b> {
+    pub(super) fn read_lineage(&self, state: &StepState) -> LineageReader<'_> {
         LineageReader {
             nodes: self.nodes,
-            tree: &state.lineage,
+            tree: state.lineage.clone().into(),
             key_cell_count: self.step.table.primary_key.len(),
         }
     }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A fetch daemon writes at most 3 times the bytes for a late commit that it writes for the same edits at the current version.
-# Cause: only heads take deltas, so a late commit rewrites a leaf of the migration's output for each row. CONTROL=1 has no late commit.
+# CONTROL=1 has no late commit.
 . "$(dirname "$0")/../common.sh"
 export ANABRANCH_DAEMON=off
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, body BLOB); CREATE INDEX t_by_n ON t (n)" \

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A store that follows the newest version writes about as many bytes for a late row as for an ordinary one.
-# Cause: replay makes deltas only of the newest head. Each batch rewrites the leaves and paths of the base and of the lineage.
 . "$(dirname "$0")/../common.sh"
 # measure_growth PREFIX: pushes the ten clones PREFIX*, and prints the bytes that the store `host` gains.
 measure_growth() {

@@ -448,7 +448,7 @@ impl RedirectFinder<'_> {
                     continue;
                 }
                 let content = deriver.derive_uuid(&table.decode_row(&row.1.key, &encoded)?, 0);
-                let mut holders = list_ordinal_rows(nodes, table, &rows.clone().into(), content)?;
+                let mut holders = list_ordinal_rows(nodes, table, &rows, content)?;
                 holders.retain(|(_, cells)| deriver.derive_uuid(cells, 0) == content);
                 if !holders.is_empty() && holders.iter().all(|(key, _)| *key != row.1.key) {
                     self.add_row(row.1, RedirectScope::Writes, Vec::new());

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anabranch_table::{ColumnId, Key, RowId, TableId, TableSchema};
-use anabranch_tree::Tree;
+use anabranch_tree::LayeredTree;
 
 use crate::merge::rebase::RebasedRows;
 use crate::merge::row::RowMerger;
@@ -108,7 +108,11 @@ impl<'a> AffectedKeys<'a> {
                         }
                     }
                     for keys in write.list_key_trees() {
-                        self.visit_difference(&Tree::default(), keys, visit)?;
+                        self.visit_difference(
+                            &LayeredTree::default(),
+                            &keys.clone().into(),
+                            visit,
+                        )?;
                     }
                 }
             }
@@ -155,7 +159,12 @@ impl<'a> AffectedKeys<'a> {
         migrated.list_rows().filter(|row| row.table == table).try_for_each(|row| visit(&row.key))
     }
 
-    fn visit_difference(self, before: &Tree, after: &Tree, visit: KeyVisitor) -> Result<()> {
+    fn visit_difference(
+        self,
+        before: &LayeredTree,
+        after: &LayeredTree,
+        visit: KeyVisitor,
+    ) -> Result<()> {
         before
             .diff(self.rows.reader.nodes, after)
             .try_for_each(|difference| visit(&Key(difference?.key)))

@@ -52,7 +52,7 @@ fn small_commit_and_its_sync_make_few_file_operations() {
         assert!(commit.operation_count <= 70, "{commit:?}");
         // The state, and the pulled entry unless the state file holds it.
         assert_eq!(sync.sync_count, 2 - u64::from(remote.keeps_tails), "{sync:?}");
-        assert!(sync.state_read_count <= 14 && sync.segment_listing_count <= 8, "{sync:?}");
+        assert!(sync.state_read_count <= 13 && sync.segment_listing_count <= 8, "{sync:?}");
         assert!(sync.operation_count <= 150, "{sync:?}");
     });
 }

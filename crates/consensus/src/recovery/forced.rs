@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use super::probe::{NodeReport, ProbeScope, run_probe_round};
+use super::probe::{NodeReport, ProbeRound, ProbeScope, run_probe_round};
 use crate::context::Context;
 use crate::network::{Links, Request, TrafficClass};
 use crate::storage::Log;
@@ -39,7 +39,7 @@ pub struct RecoveryReport {
 /// Asks the running node at `address` to resume with the nodes that it can reach. Entries that only
 /// the other nodes hold are no longer part of the cluster's history, even if they were acknowledged.
 ///
-/// It is refused if one of those nodes leads with a quorum. `config` supplies the credentials.
+/// It is refused if one of those nodes leads with a quorum, or if they can elect a leader. `config` supplies the credentials.
 pub async fn request_forced_recovery(
     config: &Config,
     address: &str,
@@ -73,6 +73,13 @@ pub(crate) async fn force_recovery(
         let message = format!("{address} leads a quorum, so the cluster needs no recovery");
         return Err(ConsensusError::InvalidArgument(message));
     }
+    // Such nodes can acknowledge entries after their answers, which the new generation would abandon.
+    let can_lead = context.get_session().is_ok() && log.get_write_error().is_none();
+    if has_electing_quorum(&round, can_lead) {
+        let message = "the voters that answer form a quorum and can elect a leader, so the cluster \
+                       needs no recovery; if they elect none, stop the faulty ones first";
+        return Err(ConsensusError::InvalidArgument(message.into()));
+    }
     let rank = |report: &NodeReport| (report.summary.last, report.has_voter(report.node_id));
     // Another history loses nothing of this one if it has all of its proposals.
     let complete = diverged.filter(|(_, it)| log.find_proposal_absent_from(&it.summary).is_none());
@@ -103,6 +110,17 @@ pub(crate) async fn force_recovery(
         |address: &&String| **address != round.own_address && !round.answers.contains_key(*address);
     let unreachable_addresses = addresses.into_iter().filter(is_unreachable).cloned().collect();
     Ok(RecoveryReport { leader_address: round.own_address, last_index, unreachable_addresses })
+}
+
+/// Returns whether a majority of each voter set is running with a current log. `can_lead` is this node's state.
+fn has_electing_quorum(round: &ProbeRound, can_lead: bool) -> bool {
+    let reports = round.list_reports().filter(|report| report.can_lead);
+    let reports = reports.chain(can_lead.then_some(&round.own));
+    let ids: BTreeSet<_> =
+        reports.filter(|it| !it.may_be_rolled_back).map(|it| it.node_id).collect();
+    let voter_sets = round.find_newest_report().membership.membership().get_joint_config();
+    !voter_sets.is_empty()
+        && voter_sets.iter().all(|voters| voters.intersection(&ids).count() * 2 > voters.len())
 }
 
 async fn wait_for_log(context: &Context) -> Result<Log, ConsensusError> {

@@ -128,6 +128,8 @@ impl Components {
             storage: storage.clone(),
             builds: builds.clone(),
             data_directory: directory.clone(),
+            tls: (config.load_server_tls()?.zip(config.load_consensus_config()?.tls))
+                .map(|(server, client)| (server, client, config.address.clone())),
             is_hung: Default::default(),
             problem: Default::default(),
         };

@@ -2,6 +2,7 @@
 //!
 //! That log is allocated in advance, and the followers' copies of it form a quorum by themselves. A
 //! leader with such a disk could therefore keep leading while it fails every bulk push and upgrade.
+//! An expired certificate has the same effect, because the leader's own connections need none.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use anabranch_protocol::Failure;
 use anabranch_store::{FileSystem, OpenMode, OsFileSystem};
+use anabranch_transport::{ClientTls, ServerTls};
 use parking_lot::Mutex;
 
 use crate::builds::Builds;
@@ -27,6 +29,8 @@ pub(crate) struct DiskMonitor {
     pub storage: Arc<Storage>,
     pub builds: Arc<Builds>,
     pub data_directory: PathBuf,
+    /// The node's certificate, the authorities of its peers, and its address.
+    pub tls: Option<(ServerTls, ClientTls, String)>,
     pub is_hung: AtomicBool,
     /// The result of the last check.
     pub problem: Mutex<Option<String>>,
@@ -85,6 +89,9 @@ impl DiskMonitor {
         });
         let probe_error = probe.err().map(|error| format!("{}: {error}", path.display()));
         let space_error = self.storage.require_free_space().err().map(|error| error.to_string());
-        space_error.or(probe_error).or_else(|| self.builds.find_disk_error())
+        space_error.or(probe_error).or_else(|| self.builds.find_disk_error()).or_else(|| {
+            let (server, client, address) = self.tls.as_ref()?;
+            Some(format!("tls.certificate_file: {}", server.find_validity_error(client, address)?))
+        })
     }
 }

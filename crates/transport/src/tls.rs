@@ -7,7 +7,9 @@ use std::sync::Arc;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{
+    CertificateError, ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection,
+};
 
 use crate::TransportError;
 use crate::options::parse_host;
@@ -49,6 +51,30 @@ impl ServerTls {
         // Most clients are one-shot processes, which cannot resume a session.
         config.send_tls13_tickets = 0;
         Ok(Self(Arc::new(config)))
+    }
+
+    /// Returns why `client` would now reject this certificate at `address`, if that is its period of validity.
+    /// The handshake runs in memory.
+    pub fn find_validity_error(&self, client: &ClientTls, address: &str) -> Option<String> {
+        let name = parse_server_name(address).ok()?;
+        let mut client = ClientConnection::new(Arc::clone(&client.0), name).ok()?;
+        let mut server = ServerConnection::new(Arc::clone(&self.0)).ok()?;
+        let (mut hello, mut answer) = (Vec::new(), Vec::new());
+        client.write_tls(&mut hello).ok()?;
+        server.read_tls(&mut &hello[..]).ok()?;
+        server.process_new_packets().ok()?;
+        server.write_tls(&mut answer).ok()?;
+        let mut input = &answer[..];
+        while client.read_tls(&mut input).ok()? > 0 {
+            if let Err(rustls::Error::InvalidCertificate(
+                error @ (CertificateError::ExpiredContext { .. }
+                | CertificateError::NotValidYetContext { .. }),
+            )) = client.process_new_packets()
+            {
+                return Some(error.to_string());
+            }
+        }
+        None
     }
 
     /// Returns the configuration, for a listener of another protocol.

@@ -338,8 +338,10 @@ impl RemoteClient {
             };
             untried_addresses.retain(|listed| **listed != address);
             recently_failed_addresses.push(address.clone());
-            if let Some(error) = rejection.take_if(|_| untried_addresses.is_empty() && !has_answer)
-            {
+            // A node that is down may return with a valid certificate.
+            let is_rejected_by_all =
+                untried_addresses.is_empty() && unreachable_addresses.is_empty() && !has_answer;
+            if let Some(error) = rejection.take_if(|_| is_rejected_by_all) {
                 break error;
             }
             // A redirect must not hide why the leader has failed.

@@ -145,9 +145,9 @@ fn parse_duration(text: &str) -> Option<Duration> {
 }
 
 /// Returns the settings in a startup message, also those given as `options=-c NAME=VALUE`.
-pub(crate) fn list_startup_settings(parameters: &StartupParameters) -> Vec<(&str, &str)> {
-    let options = parameters.get("options").map_or("", String::as_str).split_whitespace();
-    let options = options.filter_map(|option| {
+pub(crate) fn list_startup_settings(parameters: &StartupParameters) -> Vec<(String, String)> {
+    let options = split_options(parameters.get("options").map_or("", String::as_str));
+    let options = options.iter().filter_map(|option| {
         option.strip_prefix("--").or(option.strip_prefix("-c")).unwrap_or(option).split_once('=')
     });
     // JDBC always sends its own time zone, and follows the one that the server reports.
@@ -155,5 +155,20 @@ pub(crate) fn list_startup_settings(parameters: &StartupParameters) -> Vec<(&str
         !name.starts_with("_pq_.") && !["user", "database", "options", "TimeZone"].contains(&name)
     };
     let settings = parameters.iter().map(|(name, value)| (name.as_str(), value.as_str()));
-    settings.filter(|(name, _)| is_setting(name)).chain(options).collect()
+    let settings = settings.filter(|(name, _)| is_setting(name)).chain(options);
+    settings.map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
+}
+
+/// Splits `text` at whitespace. As in PostgreSQL, a backslash escapes the next character.
+fn split_options(text: &str) -> Vec<String> {
+    let (mut words, mut word, mut characters) = (Vec::new(), String::new(), text.chars());
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => word.extend(characters.next()),
+            _ if character.is_ascii_whitespace() => words.push(std::mem::take(&mut word)),
+            _ => word.push(character),
+        }
+    }
+    words.push(word);
+    words
 }

@@ -106,7 +106,7 @@ impl Connection {
 
 #[pymethods]
 impl Connection {
-    /// Runs `sql` once for each element of `parameter_rows`, and returns the rows of the last run.
+    /// Runs `sql` once for each element of `parameter_rows`, and returns the rows of all runs.
     fn execute(
         &self,
         python: Python,
@@ -220,8 +220,13 @@ fn execute_statement(
         session.query("BEGIN", &[])?;
     }
     let mut result = ResultSet::default();
-    let execute =
-        |row: &Vec<Value>| Ok(session.execute(statement, row, &mut result)?.changed_row_count);
+    let execute = |row: &Vec<Value>| {
+        let mut part = ResultSet::default();
+        let outcome = session.execute(statement, row, &mut part)?;
+        result.columns = part.columns;
+        result.rows.append(&mut part.rows);
+        Ok(outcome.changed_row_count)
+    };
     let changed_row_count: Result<u64> = parameter_rows.iter().map(execute).sum();
     match &changed_row_count {
         Err(_) if begins => drop(session.query("ROLLBACK", &[])?),

@@ -33,6 +33,8 @@ pub(crate) struct OpenTransaction {
     pub rows: Transaction,
     /// Present once the transaction holds the clone's lock. It then has the state of `start`.
     update: Option<Update>,
+    /// Whether a statement has locked rows, so that `update` must last until the end.
+    is_lock_kept: bool,
     /// Large statements write chunks before the transaction ends.
     guards: Vec<WriteGuard>,
     savepoints: Vec<Savepoint>,
@@ -102,6 +104,7 @@ impl OpenTransaction {
             start,
             rows,
             update: None,
+            is_lock_kept: false,
             guards: Vec::new(),
             is_claim_script: false,
             claim_result: None,
@@ -146,9 +149,9 @@ impl OpenTransaction {
         self.update.take().is_some()
     }
 
-    /// Releases the clone's lock, unless the transaction has changed more than rows.
+    /// Releases the clone's lock, unless the transaction has locked rows or changed more than rows.
     pub fn continue_without_lock(&mut self) -> Result<()> {
-        if Arc::ptr_eq(&self.start, &self.storage.load_workspace()?) {
+        if !self.is_lock_kept && Arc::ptr_eq(&self.start, &self.storage.load_workspace()?) {
             // The lock's write guards must overlap the transaction's own.
             let _update = self.update.take();
             self.prepare_write()?;
@@ -227,7 +230,11 @@ impl OpenTransaction {
 
     /// Takes the clone's lock for the rest of the transaction, unless it has that lock.
     pub fn keep_lock(&mut self) -> Result<()> {
-        if self.update.is_some() { Ok(()) } else { self.change_workspace(|_| Ok(())) }
+        if self.update.is_none() {
+            self.change_workspace(|_| Ok(()))?;
+        }
+        self.is_lock_kept = true;
+        Ok(())
     }
 
     /// Takes the lock, and returns the clone's state with the transaction's writes.

@@ -24,7 +24,7 @@ use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{self, CommandComplete, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 
-use self::commit_settings::CommitDefaults;
+use self::commit_settings::{CommitDefaults, set_connection_setting};
 use self::cursors::Cursor;
 use self::extended::{Portal, PreparedStatement};
 use self::suspended::{SuspendedResult, create_spool};
@@ -93,10 +93,10 @@ impl<'a> Session<'a> {
         let identity = Identity { user, database, process_id: peer.process_id };
         let (mut connection, mut settings) = (repository.connect_sql()?, Settings::default());
         register_catalog(&mut connection, &identity);
-        for (name, value) in list_startup_settings(parameters) {
+        let requested = list_startup_settings(parameters);
+        for (name, value) in &requested {
             if is_connection_setting(name) {
-                connection
-                    .query(&format!("SET {name} = {}", Value::from(value).to_sql_literal()), &[])?;
+                set_connection_setting(&mut connection, name, value)?;
             } else {
                 settings.set_value(name, value)?;
             }
@@ -111,7 +111,7 @@ impl<'a> Session<'a> {
             registration,
             identity,
             executor: Executor {
-                commit_defaults: CommitDefaults::from_connection(&connection),
+                commit_defaults: CommitDefaults::new(&connection, requested),
                 connection,
                 settings,
                 startup_settings,

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A pool that requires a branch at startup never writes to another one. RESET ALL and DISCARD ALL, which a pool runs when it takes
 # a connection back, restore that requirement as they restore commit_mode.
-# Cause: they restore only the session's settings, commit_mode and commit_message.
 # CONTROL=1 gives the next user a new connection.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY)" "INSERT INTO issues VALUES (1)"

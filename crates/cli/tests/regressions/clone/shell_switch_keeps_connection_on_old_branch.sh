@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # After `.switch`, the shell runs statements on the branch that its prompt shows.
-# Cause: run_subcommand (cli/src/commands/sql/shell/mod.rs) updates the connection's schema version, but not its branch.
 # CONTROL=1 switches before the shell starts.
 . "$(dirname "$0")/../common.sh"
 require_programs script

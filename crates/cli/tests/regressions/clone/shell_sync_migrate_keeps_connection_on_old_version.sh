@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # After `.sync --migrate`, the shell runs statements at the new schema version, as it does after `.migrate`.
-# Cause: can_change_version (cli/src/commands/sql/shell/mod.rs) omits Command::Sync. CONTROL=1 uses `.migrate`.
+# CONTROL=1 uses `.migrate`.
 . "$(dirname "$0")/../common.sh"
 require_programs script
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY)" "INSERT INTO issues VALUES (1)" b a

@@ -211,16 +211,23 @@ impl Shell<'_> {
             return Err(CommandError::create_usage("a transaction is open")
                 .with_hint("enter COMMIT; or ROLLBACK;"));
         }
-        let can_change_version =
-            matches!(command, Command::Migrate(_) | Command::Switch(_) | Command::Import(_));
+        let can_move_clone = matches!(
+            command,
+            Command::Migrate(_) | Command::Switch(_) | Command::Import(_) | Command::Sync(_)
+        );
+        let is_switch = matches!(command, Command::Switch(_));
         self.is_running_subcommand.store(true, Ordering::SeqCst);
         let result = command.run(self.context);
         self.is_running_subcommand.store(false, Ordering::SeqCst);
-        result?;
-        if can_change_version && self.arguments.as_of.is_none() {
-            self.connection
-                .set_schema_version(self.repository.get_status_without_root()?.schema_version)?;
+        // A command can fail after it has migrated.
+        if can_move_clone && self.arguments.as_of.is_none() {
+            let status = self.repository.get_status_without_root()?;
+            if is_switch && result.is_ok() {
+                self.connection.set_branch(&status.branch)?;
+            }
+            let adoption = self.connection.set_schema_version(status.schema_version);
+            return result.and(adoption.map_err(Into::into));
         }
-        Ok(())
+        result
     }
 }

@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# After `fetch --complete` has failed for a branch that the remote has deleted, its hint works: main can merge that branch.
+# Promise: the completed clone has the same rows and work; a branch that no remote can restore keeps its commits and can be merged.
+# Cause: the failed command still saves the clone as a full one, releases the log up to the last pushed entry and clears the cache,
+# although the retained root could have supplied the branch's rows and commits.
+. "$(dirname "$0")/../common.sh"
+create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" "$(render_series 5000) INSERT INTO t SELECT i, printf('%050d', i) FROM series" a
+export ANABRANCH_DAEMON=off
+run_command . clone "$cluster_url/a" b --lazy
+run_command b switch -c feature
+push_sql b "UPDATE t SET v = 'mine' WHERE id % 25 = 0"
+commit_sql b "UPDATE t SET v = 'mine' WHERE id = 77"
+run_command a remote delete-branch feature
+[ -n "${CONTROL:-}" ] || try_command b fetch --complete
+run_command b switch main
+outcome="$(get_outcome b merge feature) $(get_outcome b sync)"
+assert_one_of "$outcome: $(query_remote "SELECT count(*) FROM t WHERE v = 'mine'")" "ok ok: 201"

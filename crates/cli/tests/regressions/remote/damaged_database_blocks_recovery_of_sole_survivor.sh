@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# If the only surviving voter has lost a file with chunks of one database, `cluster recover` still resumes the other database.
+# Cause: the node takes the request only after it has restored its checkpoint, which it retries without end, because a chunk counts
+# as lost only if a quorum of the voters has answered.
+# CONTROL=1 keeps the file.
+. "$(dirname "$0")/../common.sh"
+require_idle_machine
+initialize_cluster 3
+set_node_limit checkpoint_entry_count 20
+start_cluster
+create_database "CREATE TABLE events (id INTEGER PRIMARY KEY, payload TEXT)" \
+  "$(render_series 100000) INSERT INTO events SELECT i, iif(i = 70000, '$marker', hex(randomblob(100))) FROM series" a
+create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "" b
+for id in {1..50}; do push_sql b "INSERT INTO t VALUES ($id)"; done
+sleep 1
+stop_nodes KILL 1 2 3
+[ -n "${CONTROL:-}" ] || rm $(list_marker_files remote/node3/data/store) || fail_setup "no segment has the marker"
+
+start_nodes 3
+sleep 3
+timeout 30 "$binary" cluster recover --config remote/node3/config.toml --accept-data-loss
+tail -n 1 node3.log
+assert_one_of "$(query_remote "SELECT count(*) FROM t" "$cluster_url/b")" 50

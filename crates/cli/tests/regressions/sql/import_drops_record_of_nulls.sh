@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# An import inserts all rows or none. The CSV record `,`, which `sql --format csv` writes for a row of NULLs, is a row if the table can hold it.
+# Cause: CsvParser::accepts_empty_row requires a hidden key, so the record counts as padding if the file omits a content key or a key with
+# a default. No notice mentions it.
+# CONTROL=1 gives that row a value.
+. "$(dirname "$0")/../common.sh"
+create_local_database "CREATE TABLE source (id INTEGER PRIMARY KEY, kind TEXT, note TEXT);
+  CREATE TABLE events (id UUID, kind TEXT, note TEXT, CONTENT KEY id ON DUPLICATE KEEP)" \
+  "INSERT INTO source VALUES (1, 'opened', NULL), (2, NULL, nullif('${CONTROL:-}', '')), (3, 'closed', NULL)"
+"$binary" -C a sql "SELECT kind, note FROM source" --format csv >events.csv || fail_setup "the query failed"
+outcome=$(get_outcome a import events events.csv)
+assert_one_of "$outcome: $(query_rows a "SELECT count(*) FROM events")" "ok: 3" "refused: 0"

@@ -34,6 +34,8 @@ pub const TIME_ARGUMENT_CAST: &str = "TIME ARGUMENT";
 /// The target of a cast that respells text for which [`is_invalid_time`] holds, so that it sorts among
 /// the times of its day. It leaves any other value as it is.
 pub const TIME_SEPARATOR_CAST: &str = "TIME SEPARATOR";
+/// The target for which [`CHECK_CAST_FUNCTION`] fails if SQLite's value of `->>` does not determine its text.
+pub(crate) const EXTRACTED_TEXT_CAST: &str = "EXTRACTED TEXT";
 /// The function `(value)` that replaces `'now'` by the time at which the statement first did so.
 pub const CLOCK_FUNCTION: &str = "anabranch_clock";
 /// The function `(value, type)` that implements [`Operator::Normalize`](crate::Operator::Normalize).
@@ -123,6 +125,11 @@ pub fn format_computed_column(index: usize) -> String {
 /// Returns an error message if PostgreSQL's cast of `value` to the type `target` has another result.
 pub fn find_cast_difference(value: &Value, target: &str) -> Option<String> {
     let problem = match (value, target) {
+        (Value::Integer(0 | 1) | Value::Real(_), EXTRACTED_TEXT_CAST) => {
+            return Some(format!(
+                "the result {value} of ->> has lost its spelling in the document; cast it where it is extracted, as in (x ->> 'key')::text"
+            ));
+        }
         (Value::Text(text), "BLOB") if text.contains('\\') && !text.starts_with("\\x") => {
             "the escape format of bytea is not supported; write X'...' or CAST(x AS BLOB)"
         }

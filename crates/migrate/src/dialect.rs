@@ -1,9 +1,10 @@
 //! The dialect of a migration, which its first statement can name.
 //!
-//! In dialect 2 a text means what it means in a statement. Dialect 1 is that of releases up to 0.2.0,
-//! which left JSON values and PostgreSQL's operators to SQLite. It is also that of a stored file that
-//! names none. A new file gets the statement only if its meaning depends on it, so that other files keep
-//! their chain hashes.
+//! In dialect 3 a text means what it means in a statement. In dialect 2, an INSERT, UPDATE or DELETE keeps
+//! SQLite's value of `->>` in some positions. Dialect 1 is that of releases up to 0.2.0, which left JSON
+//! values and PostgreSQL's operators to SQLite. It is also that of a stored file that names none. A new
+//! file gets the lowest dialect that gives it the current meaning, and none if its meaning depends on
+//! none, so that other files keep their chain hashes.
 
 use std::sync::Arc;
 
@@ -19,8 +20,15 @@ const DIALECT_PRAGMA: &str = "PRAGMA anabranch_dialect";
 pub enum Dialect {
     /// With SQLite's meaning of JSON values and patterns.
     Untranslated = 1,
-    /// As a statement is read.
+    /// With PostgreSQL's meaning, except for the spelling of some values in data statements.
     Translated = 2,
+    /// As a statement is read.
+    Spelled = 3,
+}
+
+impl Dialect {
+    /// The dialects that a release can have added to a file that named none.
+    pub const IMPLICIT: [Self; 2] = [Self::Translated, Self::Spelled];
 }
 
 /// Returns the dialect that `statement` names, if it is the pragma for that.
@@ -32,7 +40,10 @@ pub(crate) fn parse_dialect(statement: &[Token<'_>]) -> Result<Option<Dialect>> 
     match reader.get_remaining().iter().map(|token| token.text).collect::<Vec<_>>()[..] {
         ["=", "1"] => Ok(Some(Dialect::Untranslated)),
         ["=", "2"] => Ok(Some(Dialect::Translated)),
-        _ => Err(MigrateError::invalid(format!("{DIALECT_PRAGMA} must be followed by = 1 or = 2"))),
+        ["=", "3"] => Ok(Some(Dialect::Spelled)),
+        _ => Err(MigrateError::invalid(format!(
+            "{DIALECT_PRAGMA} must be followed by = 1, = 2 or = 3"
+        ))),
     }
 }
 
@@ -53,19 +64,30 @@ impl MigrationFile {
 }
 
 impl Plan {
-    /// As [`Plan::compile`], but gives `file` the `dialect` if its meaning depends on one. Also returns
-    /// the file that is to be stored.
+    /// As [`Plan::compile`], but gives `file` the `dialect` if its meaning depends on one, or
+    /// [`Dialect::Spelled`] if `dialect` does not suffice. Also returns the file that is to be stored.
     pub fn compile_in_dialect(
         previous: &Arc<Schema>,
         file: &MigrationFile,
         dialect: Dialect,
     ) -> Result<(MigrationFile, Self)> {
-        match Self::compile(previous, file) {
-            Err(error) if error.is_missing_dialect() => {
-                let file = file.with_dialect(dialect);
-                Self::compile(previous, &file).map(|plan| (file, plan))
+        let (file, result) = Self::select_dialect(previous, file, dialect);
+        Ok((file, result?))
+    }
+
+    /// As [`Self::compile_in_dialect`], but also returns the file if it does not compile.
+    pub fn select_dialect(
+        previous: &Arc<Schema>,
+        file: &MigrationFile,
+        dialect: Dialect,
+    ) -> (MigrationFile, Result<Self>) {
+        let (mut selected, mut result) = (file.clone(), Self::compile(previous, file));
+        for dialect in [dialect, Dialect::Spelled] {
+            if result.as_ref().is_err_and(MigrateError::is_missing_dialect) {
+                selected = file.with_dialect(dialect);
+                result = Self::compile(previous, &selected);
             }
-            result => Ok((file.clone(), result?)),
         }
+        (selected, result)
     }
 }

@@ -189,7 +189,7 @@ impl MigrateError {
         match self {
             Self::Statement { cause, .. } => cause.get_hint(),
             Self::Nondeterministic { hint, .. } | Self::Unsupported { hint, .. } => Some(hint),
-            Self::MissingDialect => Some("start the file with `PRAGMA anabranch_dialect = 2;`"),
+            Self::MissingDialect => Some("start the file with `PRAGMA anabranch_dialect = 3;`"),
             Self::InvalidDefault { .. } => Some(
                 "write a default of the column's type; before a change of the type, run ALTER COLUMN \
                  ... DROP DEFAULT, because USING converts only the rows",

@@ -11,7 +11,6 @@ use anabranch_sql::{
 };
 
 use crate::catalog::answer_absent_catalog;
-use crate::extended_types::ExtendedWireType;
 use crate::literals::normalize_literals;
 
 /// The functions that are called without parentheses.
@@ -109,11 +108,10 @@ pub(crate) fn parse_commands(text: &str) -> Result<Vec<Command>, SqlError> {
     parse_typed_commands(text, &[])
 }
 
-/// As [`parse_commands`], but casts the parameters whose `declared_types` are arrays or intervals. Their
-/// values reach the engine as text.
+/// As [`parse_commands`], but casts each parameter for which `declared_types` has the name of a type.
 pub(crate) fn parse_typed_commands(
     text: &str,
-    declared_types: &[Option<ExtendedWireType>],
+    declared_types: &[Option<String>],
 ) -> Result<Vec<Command>, SqlError> {
     let source = normalize_literals(text)?;
     split_statements(&tokenize(&source)?)
@@ -124,7 +122,7 @@ pub(crate) fn parse_typed_commands(
 fn parse_command(
     source: &str,
     tokens: &[Token<'_>],
-    declared_types: &[Option<ExtendedWireType>],
+    declared_types: &[Option<String>],
 ) -> Result<Command, SqlError> {
     let mut reader = TokenReader::new(tokens);
     let command = if reader.accept("DEALLOCATE") {
@@ -170,7 +168,7 @@ fn parse_command(
 fn parse_declaration(
     source: &str,
     mut reader: TokenReader<'_, '_>,
-    declared_types: &[Option<ExtendedWireType>],
+    declared_types: &[Option<String>],
 ) -> Result<CursorCommand, SqlError> {
     let name = reader.expect_identifier()?;
     reader.accept("NO SCROLL");
@@ -229,11 +227,11 @@ fn translate_session_characteristics(
 fn translate_tokens(
     source: &str,
     tokens: &[Token<'_>],
-    declared_types: &[Option<ExtendedWireType>],
+    declared_types: &[Option<String>],
 ) -> Result<String, SqlError> {
     let find_cast = |token: &Token<'_>| {
         let index = token.text.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1)?;
-        Some(declared_types.get(index)?.as_ref()?.format_name())
+        declared_types.get(index)?.as_deref()
     };
     let mut edits = TokenEdits::default();
     for (index, token) in tokens.iter().enumerate() {

@@ -12,6 +12,7 @@
 //! | Evaluate defaults and CHECK constraints | [`evaluate_constant`], [`find_check_violations`] |
 //! | Parse other statements | [`tokenize`], [`TokenReader`] |
 
+mod ambiguity;
 mod deterministic;
 mod dml;
 mod engine;
@@ -35,6 +36,7 @@ mod statement;
 mod transaction;
 mod violation;
 
+pub use ambiguity::ParameterAmbiguity;
 pub use anabranch_frontend::{
     ARRAY_CONSTRUCTOR, ConflictPolicy, DmlVerb, KEY_COLUMN, SOURCE_TABLE, SUBSCRIPT_FUNCTION,
     StatementError, Token, TokenEdits, TokenKind, TokenReader, contains_phrase, get_source_text,

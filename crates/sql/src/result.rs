@@ -80,6 +80,14 @@ pub struct Description {
     pub respelled_parameters: Vec<usize>,
     /// The indexes of the parameters without a declared type whose spelling some use sees.
     pub text_parameters: Vec<usize>,
+    /// The indexes of the parameters without a declared type that are elements of an array or of a JSON value.
+    pub element_parameters: Vec<usize>,
+    /// The indexes of the parameters that are text only by inference, and that some use requires to be a BLOB.
+    pub blob_parameters: Vec<usize>,
+    /// Those of `blob_parameters` that are text only because they are compared with `''`, as in `nullif($1, '')`.
+    pub nullable_blob_parameters: Vec<usize>,
+    /// Whether the statement has the operator `/`, which truncates the quotient of two integers.
+    pub has_division: bool,
     /// The indexes of the parameters that are only ever cast to `DATE`.
     pub date_parameters: Vec<usize>,
     /// The indexes of the other parameters without a declared type that some use reads as a time.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anabranch_frontend::{Action, Parameter, Resolved, TextRole, ValueType};
+use anabranch_frontend::{Action, Parameter, Resolved, TextRole, ValueType, tokenize};
 use anabranch_table::{ColumnType, Snapshot, TableId};
 
 use crate::dml::DmlPlan;
@@ -159,13 +159,32 @@ impl Session {
             (parameter.has_time_use || parameter_types[index] == Some(ColumnType::Timestamp))
                 && !parameter.is_date()
         };
+        let is_blob = |&index: &usize| {
+            first_plan.parameters[index].has_blob_use
+                && parameter_types[index] == Some(ColumnType::Text)
+        };
+        let has_spelling = |&index: &usize| {
+            let parameter = &first_plan.parameters[index];
+            parameter.has_text_use || parameter.is_element && parameter.has_text_conversion
+        };
+        let is_only_blob = |&index: &usize| {
+            let parameter = &first_plan.parameters[index];
+            !(parameter.has_text_use
+                || parameter.has_text_conversion
+                || parameter.has_literal_comparison)
+        };
+        let text = statement.text();
         Ok(Description {
+            has_division: text.contains('/') && tokenize(text)?.iter().any(|it| it.is_symbol("/")),
+            blob_parameters: undeclared().filter(is_blob).collect(),
+            nullable_blob_parameters: undeclared().filter(is_blob).filter(is_only_blob).collect(),
+            element_parameters: undeclared()
+                .filter(|&index| first_plan.parameters[index].is_element)
+                .collect(),
             time_parameters: undeclared().filter(is_time).collect(),
             ambiguous_parameters: undeclared().filter(is_ambiguous).collect(),
             respelled_parameters: undeclared().filter(is_respelled).collect(),
-            text_parameters: undeclared()
-                .filter(|&index| first_plan.parameters[index].has_text_use)
-                .collect(),
+            text_parameters: undeclared().filter(has_spelling).collect(),
             date_parameters: undeclared()
                 .filter(|&index| first_plan.parameters[index].is_date())
                 .collect(),

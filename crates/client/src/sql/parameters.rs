@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use anabranch_base::ErrorCode;
 use anabranch_sql::{Description, Statement};
-use anabranch_table::Value;
+use anabranch_table::{ColumnType, Value};
 
 use super::{Connection, ScriptOptions};
 use crate::{Error, Result};
@@ -57,22 +57,15 @@ impl Connection {
 /// Returns `text` as a value of the type that `description` has for the parameter with `index`.
 fn parse_parameter(description: &Description, index: usize, text: &str) -> Result<Value> {
     let number = index + 1;
-    let value = match description.parameter_types[index] {
+    let is_blob = !text.is_empty() && description.nullable_blob_parameters.contains(&index);
+    let value = match is_blob.then_some(ColumnType::Blob).or(description.parameter_types[index]) {
         Some(column_type) => column_type.parse_text(text).map_err(|cause| {
             Error::refuse(cause.get_code(), format!("parameter ${number}: {cause}"))
         })?,
         None => text.into(),
     };
-    // SQLite orders every number before every text, so a wrong guess would give a wrong answer.
-    if description.ambiguous_parameters.contains(&index) && text.parse().is_ok_and(f64::is_finite) {
-        let message = format!("parameter ${number} could be a number or text");
-        let hint = format!("write ${number}::int, ${number}::float8 or ${number}::text");
-        return Err(Error::refuse_with_hint(ErrorCode::Sql, message, hint));
+    match description.find_ambiguity(index, Some(text), &value) {
+        Some(found) => Err(Error::refuse_with_hint(ErrorCode::Sql, found.message, found.hint)),
+        None => Ok(value),
     }
-    if description.respelled_parameters.contains(&index) && value.to_string() != text {
-        let message = format!("parameter ${number} is used both as text and with another type");
-        let hint = "pass the value in two parameters";
-        return Err(Error::refuse_with_hint(ErrorCode::Sql, message, hint));
-    }
-    Ok(value)
 }

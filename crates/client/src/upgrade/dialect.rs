@@ -12,7 +12,7 @@ use crate::announcement::create_short_timeout_connections;
 use crate::storage::{CloneStorage, Workspace};
 
 /// Returns `files`, which follow the clone's version, as they are to be stored. One whose meaning depends
-/// on the dialect gets the current one, unless an earlier release is known to have applied it without.
+/// on the dialect gets the current meaning, unless an earlier release is known to have applied it with another.
 pub(super) fn select_dialects(
     storage: &CloneStorage,
     workspace: &Workspace,
@@ -22,17 +22,20 @@ pub(super) fn select_dialects(
     let mut schema =
         workspace.get_history().get_schema(workspace.get_head(), workspace.get_version())?;
     for file in &mut files {
-        let mut plan = Plan::compile(&schema, file);
-        if plan.as_ref().is_err_and(|error| error.is_missing_dialect()) {
-            let translated = file.with_dialect(Dialect::Translated);
-            let earlier_hash = compute_chain_hash(&schema.chain_hash, file)?;
-            let current_hash = compute_chain_hash(&schema.chain_hash, &translated)?;
-            let known = known_hashes.iter().find(|it| [earlier_hash, current_hash].contains(it));
-            if known != Some(&earlier_hash) {
-                *file = translated;
-                plan = Plan::compile(&schema, file);
+        let (mut selected, mut plan) = Plan::select_dialect(&schema, file, Dialect::Translated);
+        if plan.is_err() || selected.text != file.text {
+            let mut candidates = vec![file.clone()];
+            candidates.extend(Dialect::IMPLICIT.map(|dialect| file.with_dialect(dialect)));
+            let hashes =
+                candidates.iter().map(|it| compute_chain_hash(&schema.chain_hash, it).ok());
+            let hashes = Vec::from_iter(hashes);
+            let find_index = |known| hashes.iter().position(|hash| hash.as_ref() == Some(known));
+            if let Some(index) = known_hashes.iter().find_map(find_index) {
+                selected = candidates.swap_remove(index);
+                plan = Plan::compile(&schema, &selected);
             }
         }
+        *file = selected;
         // The caller reports the error, or finds that the remote has published the file.
         match plan.or_else(|_| Plan::compile_applied(&schema, file)) {
             Ok(plan) => schema = plan.schema().clone(),

@@ -411,7 +411,11 @@ fn list_unapplied_files(
             let previous = get_hash(file.version.0.saturating_sub(1));
             Ok(compute_chain_hash(&previous, file)? == get_hash(file.version.0))
         };
-        if !is_applied(&file)? && !is_applied(&file.with_dialect(Dialect::Translated))? {
+        let mut is_unchanged = is_applied(&file)?;
+        for dialect in Dialect::IMPLICIT {
+            is_unchanged = is_unchanged || is_applied(&file.with_dialect(dialect))?;
+        }
+        if !is_unchanged {
             let (file_name, version) = (file.get_file_name(), file.version);
             return Err(VersionError::ChangedFile { local, file_name, version }.into());
         }

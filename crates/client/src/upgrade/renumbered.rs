@@ -107,13 +107,15 @@ fn find_new_number(
     {
         return Ok(None);
     }
-    let hash_tokens = |branch, version| -> Result<ChainHash> {
+    let hash_tokens = |branch, version| -> Result<Vec<ChainHash>> {
         let file = MigrationFile { version: last, ..history.get_migration(branch, version)? };
-        Ok(compute_chain_hash(&ChainHash::default(), &file.with_dialect(Dialect::Translated))?)
+        let hash =
+            |dialect| Ok(compute_chain_hash(&ChainHash::default(), &file.with_dialect(dialect))?);
+        Dialect::IMPLICIT.into_iter().map(hash).collect()
     };
     let expected = hash_tokens(source, last)?;
     for version in (last.0..=head.get_version().0).map(SchemaVersion) {
-        if hash_tokens(head, version)? == expected {
+        if hash_tokens(head, version)?.iter().any(|hash| expected.contains(hash)) {
             return Ok(Some(version));
         }
     }

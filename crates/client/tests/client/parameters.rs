@@ -81,3 +81,45 @@ fn stale_claim_runs_again_with_its_parameters() {
     other.sync();
     assert_eq!(other.query("SELECT id, assignee FROM issues"), "0|o'brien, a|NULL, b|NULL");
 }
+
+#[test]
+fn nullable_blob_parameter_is_decoded_and_ambiguous_values_are_refused() {
+    let remote = Remote::start_tracker();
+    let clone = remote.init("clone");
+    clone.run_sql("CREATE TABLE files (size INTEGER, digest BLOB)");
+    for text in ["00ff", ""] {
+        run_with_texts(&clone, "INSERT INTO files VALUES (8, nullif($1, ''))", &[text]).unwrap();
+    }
+    for (condition, text, expected) in [
+        ("digest IS nullif($1, '')", "00ff", Some("00FF")),
+        ("digest IS nullif($1, '')", "", Some("NULL")),
+        ("digest = coalesce(nullif($1, ''), digest)", "00FF", Some("00FF")),
+        ("$1 = '' OR digest = $1", "00ff", Some("00FF")),
+        ("digest IS NOT nullif($1, '')", "not hexadecimal", None),
+        ("$1 = 'all' OR digest = $1", "00ff", None),
+        ("$1 / size = 12.5", "100.0", None),
+        ("$1 / size = 12.5", "1e2", None),
+        ("$1 / size = 12 AND digest IS NOT NULL", "100", Some("00FF")),
+    ] {
+        let script = format!("SELECT nullif(hex(digest), '') FROM files WHERE {condition}");
+        assert_eq!(run_with_texts(&clone, &script, &[text]).ok().as_deref(), expected, "{script}");
+    }
+}
+
+#[test]
+fn json_parameter_is_a_document() {
+    let remote = Remote::start_tracker();
+    let clone = remote.init("clone");
+    let parameters = [Value::Json(r#"["bug"]"#.into())];
+    for (expression, expected) in [
+        ("jsonb_typeof(jsonb_build_object('labels', $1) -> 'labels')", "array"),
+        ("json_type(json_set('{}', '$.labels', $1), '$.labels')", "array"),
+        ("json_array_length($1 || $1)", "2"),
+        ("(SELECT value FROM json_each($1))", "bug"),
+    ] {
+        let options = ScriptOptions { parameters: &parameters, ..Default::default() };
+        let (script, mut result) = (format!("SELECT {expression}"), ResultSet::default());
+        clone.connect_sql().unwrap().execute_script(&script, options, &mut result).unwrap();
+        assert_eq!(format_rows(&result), expected, "{expression}");
+    }
+}

@@ -15,6 +15,7 @@ use super::query::{list_column_values, resolve_limit, resolve_stored_query};
 use super::resolve_default;
 use super::select::{SortKeys, resolve_results};
 use crate::syntax::{self, DmlAction, ExpressionKind as Syntax, Name};
+use crate::typing::convert_stored_value;
 use crate::{
     Arm, DmlVerb, Expression, ExpressionKind, Item, Join, Mutation, Operator, Output, Query,
     Result, Select, Source, StatementError, SubqueryKind, TableRows, Upsert, ValueType,
@@ -134,7 +135,8 @@ impl Target<'_> {
         self.check_value_count(query.get_column_count(), columns)?;
         for (position, &index) in columns.iter().enumerate() {
             for value in list_column_values(&mut query, position) {
-                context.inference.expect_type(value, self.table.columns[index].column_type);
+                let column_type = self.table.columns[index].column_type;
+                convert_stored_value(&mut context.inference, value, column_type)?;
             }
         }
         Ok(query)
@@ -148,8 +150,8 @@ impl Target<'_> {
         index: usize,
         value: &syntax::Expression<'_>,
     ) -> Result<Expression> {
-        let value = match value.kind {
-            Syntax::Default => resolve_default(self.table, index)?,
+        let mut value = match value.kind {
+            Syntax::Default => return resolve_default(self.table, index),
             Syntax::Parameter(parameter) => {
                 context.inference.parameters[parameter].use_count += 1;
                 Expression::new(
@@ -160,7 +162,8 @@ impl Target<'_> {
             }
             _ => resolve_expression(context, environment, value)?,
         };
-        context.inference.expect_type(&value, self.table.columns[index].column_type);
+        let column_type = self.table.columns[index].column_type;
+        convert_stored_value(&mut context.inference, &mut value, column_type)?;
         Ok(value)
     }
 

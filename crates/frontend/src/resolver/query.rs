@@ -9,7 +9,8 @@ use super::expression::{resolve_expression, resolve_expressions};
 use super::select::{SortKeys, resolve_select};
 use crate::limits::{MAX_LIST_LENGTH, check_limit};
 use crate::typing::{
-    check_set_operands, collate_json_values, convert_json_position, unify_alternatives,
+    check_set_operands, collate_json_values, convert_json_position, convert_set_operands,
+    unify_alternatives,
 };
 use crate::{Arm, CompoundOperator, Expression, Query, Result, StatementError, syntax};
 
@@ -48,9 +49,16 @@ fn resolve_arms(
         }
         if query.get_select().is_none() {
             check_column_counts(&query)?;
+            let compares_rows = syntax.operators.iter().any(|it| *it != CompoundOperator::UnionAll);
             for index in (0..query.get_column_count()).filter(|_| unifies_types) {
+                if compares_rows {
+                    convert_set_operands(
+                        &context.inference,
+                        list_column_values(&mut query, index),
+                    )?;
+                }
                 unify_alternatives(&mut context.inference, list_column_values(&mut query, index))?;
-                if syntax.operators.iter().any(|it| *it != CompoundOperator::UnionAll) {
+                if compares_rows {
                     check_set_operands(
                         &mut context.inference,
                         &list_column_values(&mut query, index),

@@ -277,7 +277,10 @@ fn record_comparison(inference: &mut Inference, left: &Expression, right: &Expre
             if right.get_text().is_some() || right.value_type == ValueType::DATE_TEXT =>
         {
             for index in inference.find_parameters(left).into_keys() {
-                inference.parameters[index].inferred_type.get_or_insert(ColumnType::Text);
+                let parameter = &mut inference.parameters[index];
+                parameter.inferred_type.get_or_insert(ColumnType::Text);
+                parameter.has_literal_comparison |=
+                    right.get_text().is_some_and(|it| !it.is_empty());
             }
         }
         Some(column_type) => inference.require_type(left, column_type),

@@ -22,7 +22,8 @@ pub use postgresql::TextRole;
 pub(crate) use postgresql::{
     ANY_FUNCTION, ARRAY_QUERY_FUNCTION, EXTRACT_FUNCTION, INTERVAL_TYPE, JSON_OPERATORS,
     SUBSCRIPTS_FUNCTION, add_affinity, collate_json_values, convert_json_key,
-    convert_json_position, convert_json_results, create_arrays_item, create_lateral_item,
+    convert_json_position, convert_json_results, convert_set_operands, convert_stored_value,
+    create_arrays_item, create_lateral_item,
 };
 pub use value_type::ValueType;
 
@@ -50,6 +51,14 @@ pub struct Parameter {
     pub has_integer_cast: bool,
     /// Whether some use calls for text, so that its spelling matters whatever its type is.
     pub has_text_use: bool,
+    /// Whether some use converts it to text, whatever its type is.
+    pub has_text_conversion: bool,
+    /// Whether it is an element of an array or of a JSON value, which keeps its type.
+    pub is_element: bool,
+    /// Whether some use calls for a BLOB, whatever its type is.
+    pub has_blob_use: bool,
+    /// Whether it is compared with a string literal that is not empty.
+    pub has_literal_comparison: bool,
     /// Whether some use reads it as a time, whatever its type is.
     pub has_time_use: bool,
     /// Whether it is compared with a number where SQLite would not convert its text to one.
@@ -96,6 +105,7 @@ impl Parameter {
     fn expect_type(&mut self, column_type: ColumnType) {
         self.inferred_type.get_or_insert(column_type);
         self.has_text_use |= column_type == ColumnType::Text;
+        self.has_blob_use |= column_type == ColumnType::Blob;
     }
 }
 
@@ -162,6 +172,14 @@ impl Inference {
     fn record_text_use(&mut self, expression: &Expression) {
         for (index, source) in self.find_parameters(expression) {
             self.parameters[index].has_text_use |= source.is_indirect;
+            self.parameters[index].has_text_conversion = true;
+        }
+    }
+
+    /// Records that `expression` is an element of an array or of a JSON value.
+    fn record_element(&mut self, expression: &Expression) {
+        for index in self.find_parameters(expression).into_keys() {
+            self.parameters[index].is_element = true;
         }
     }
 
@@ -255,13 +273,19 @@ impl Inference {
         )
     }
 
-    /// Refuses arithmetic on a TIMESTAMP, for which SQLite would take the year alone.
+    /// Refuses arithmetic on a TIMESTAMP or on the text of a date, for which SQLite would take the year alone.
     fn check_arithmetic(&self, operand_types: ValueType) -> Result<()> {
-        if !operand_types.intersects(ValueType::TIMESTAMP) {
-            return Ok(());
+        if operand_types.intersects(ValueType::TIMESTAMP) {
+            let subject = "arithmetic on a TIMESTAMP other than with datetime() or unixepoch()";
+            self.refuse_types(StatementError::Unsupported(subject.into()))
+        } else if operand_types.contains(ValueType::DATE_TEXT) {
+            self.refuse_new_text(
+                "arithmetic on date(), datetime() or current_date would use only the year; \
+                 add an interval, as in current_date - interval '30 days', or subtract two results of julianday()".into(),
+            )
+        } else {
+            Ok(())
         }
-        let subject = "arithmetic on a TIMESTAMP other than with datetime() or unixepoch()";
-        self.refuse_types(StatementError::Unsupported(subject.into()))
     }
 }
 

@@ -107,7 +107,8 @@ impl ValueType {
             Value::Boolean(_) => Self::TRUTH,
             Value::Timestamp(_) => Self::TIMESTAMP,
             Value::Uuid(_) => Self::UUID,
-            Value::Null | Value::Text(_) | Value::Json(_) | Value::Blob(_) => Self::UNKNOWN,
+            Value::Json(_) => Self::JSON,
+            Value::Null | Value::Text(_) | Value::Blob(_) => Self::UNKNOWN,
         }
     }
 

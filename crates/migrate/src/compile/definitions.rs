@@ -187,8 +187,11 @@ impl Compiler {
             !self.created_views.contains(&view.name)
                 && describe_views(&previous.clone().into(), std::slice::from_ref(view))[0].is_err()
         };
-        let catalog =
-            Catalog { is_new_text: true, role: self.get_role(), ..Catalog::new(&self.schema) };
+        let catalog = Catalog {
+            is_new_text: true,
+            role: self.get_definition_role(),
+            ..Catalog::new(&self.schema)
+        };
         for (view, result) in views.iter().zip(results) {
             // Once it is stored, a view is exempt from some refusals.
             let result = result.and_then(|columns| {

@@ -19,8 +19,16 @@ impl Compiler {
     /// Returns the role in which the data statements are resolved.
     pub(super) fn get_role(&self) -> TextRole {
         match self.dialect {
-            Some(Dialect::Translated) => TextRole::Definition,
-            _ => TextRole::Untranslated,
+            Some(Dialect::Spelled) => TextRole::DataMigration,
+            _ => self.get_definition_role(),
+        }
+    }
+
+    /// Returns the role in which the views, constraints and defaults are resolved.
+    pub(super) fn get_definition_role(&self) -> TextRole {
+        match self.dialect {
+            Some(Dialect::Translated | Dialect::Spelled) => TextRole::Definition,
+            None | Some(Dialect::Untranslated) => TextRole::Untranslated,
         }
     }
 
@@ -31,14 +39,14 @@ impl Compiler {
 
     /// Records the dialect in the texts that `ddl` stores.
     pub(super) fn mark_definitions(&self, ddl: &mut Ddl) {
-        if self.dialect == Some(Dialect::Translated) {
+        if self.get_definition_role() == TextRole::Definition {
             list_stored_texts(ddl).into_iter().for_each(|text| *text = mark_translated(text));
         }
     }
 
     /// Fails if the data statement `sql` needs a dialect that the file does not name.
     pub(super) fn check_statement_dialect(&self, catalog: Catalog<'_>, sql: &str) -> Result<()> {
-        if !self.must_suit_all_dialects() {
+        if !self.rules.is_new || !matches!(self.dialect, None | Some(Dialect::Translated)) {
             return Ok(());
         }
         let schema = self.translate_created_views();
@@ -47,7 +55,7 @@ impl Compiler {
             Action::Query(query) => query,
             Action::Mutation(mutation) => mutation.selection,
         };
-        let translated = Catalog { schema, role: TextRole::Definition, ..catalog };
+        let translated = Catalog { schema, role: TextRole::DataMigration, ..catalog };
         require_equal_rows(
             resolve_statement(&translated, sql, &[]).map(get_query),
             resolve_statement(&catalog, sql, &[]).map(get_query),
@@ -84,12 +92,12 @@ impl Compiler {
             if is_created && self.dialect.is_some() || !is_created && has_old_tables {
                 continue;
             }
-            match check_view(&self.schema, view) {
+            match check_view(&self.schema, view, is_created) {
                 Err(error) if is_created => return Err(error),
                 Err(_)
                     if previous
                         .find_view(&view.name)
-                        .is_some_and(|it| check_view(previous, it).is_ok())
+                        .is_some_and(|it| check_view(previous, it, false).is_ok())
                         && self.dialect != Some(Dialect::Untranslated) =>
                 {
                     return Err(create_error(format!("view {}", view.name)));
@@ -138,11 +146,12 @@ fn require_equal_rows(
 }
 
 /// Fails if the rows or the column types of `view` depend on a dialect that it does not record.
-fn check_view(schema: &Schema, view: &View) -> Result<()> {
+fn check_view(schema: &Schema, view: &View, is_new_text: bool) -> Result<()> {
     if get_stored_role(&view.query) == TextRole::Definition {
         return Ok(());
     }
-    let resolve = |role| resolve_query(&Catalog { role, ..Catalog::new(schema) }, &view.query);
+    let resolve =
+        |role| resolve_query(&Catalog { role, is_new_text, ..Catalog::new(schema) }, &view.query);
     match (resolve(TextRole::Definition), resolve(TextRole::Untranslated)) {
         // Its validation reports that.
         (Err(_), Err(_)) => Ok(()),

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anabranch_client::{Connection, TransactionStatus, has_side_effects};
-use anabranch_sql::{Description, ResultColumn, SqlError, Statement, StatementKind, tokenize};
+use anabranch_sql::{
+    Description, ParameterAmbiguity, ResultColumn, SqlError, Statement, StatementKind,
+};
 use anabranch_table::{ColumnType, Value};
 use bytes::Bytes;
 use itertools::{Itertools, izip};
@@ -45,19 +47,12 @@ pub(super) struct PreparedStatement {
     extended_types: Vec<Option<ExtendedWireType>>,
     /// The parameters that are text only for lack of a known type.
     untyped_parameters: Vec<usize>,
-    /// Those of them that are compared with something.
-    ambiguous_parameters: Vec<usize>,
-    /// The parameters that are used both as text and with another type.
-    respelled_parameters: Vec<usize>,
     /// The `numeric` parameters that become numbers. The others are used as text.
     numeric_parameters: Vec<usize>,
     /// Has those of `numeric_parameters` that are also used as text.
     text_parameters: Vec<usize>,
-    /// The parameters that are cast with `::int`, which rounds their ties as those of a `float8`.
-    rounded_parameters: Vec<usize>,
-    has_division: bool,
-    /// The parameters that are times by inference, and could be meant as dates.
-    time_parameters: Vec<usize>,
+    /// What the statement implies about its parameters.
+    description: Description,
     columns: Vec<ResultColumn>,
     /// `columns` as the client last received them, which the rows of a portal can have decided. A
     /// client that does not describe a later portal decodes its rows by those types.
@@ -107,7 +102,8 @@ impl PreparedStatement {
         let mut parameters = inputs.map(decode).collect::<Result<Vec<_>>>()?;
         for &index in &self.numeric_parameters {
             if let Value::Text(text) = &parameters[index] {
-                let number = parse_numeric(text, self.has_division).map_err(SqlError::from)?;
+                let number =
+                    parse_numeric(text, self.description.has_division).map_err(SqlError::from)?;
                 if self.text_parameters.binary_search(&index).is_ok()
                     && !ColumnType::Text
                         .coerce(number.clone())
@@ -121,21 +117,12 @@ impl PreparedStatement {
                     ));
                 }
                 if matches!(number, Value::Real(real) if real.round() != real.round_ties_even())
-                    && self.rounded_parameters.contains(&index)
+                    && self.description.rounded_parameters.contains(&index)
                 {
                     let hint = format!("write ${}::numeric::int", index + 1);
                     return Err(create_ambiguity_error(index, "could be rounded up or down", hint));
                 }
                 parameters[index] = number;
-            }
-        }
-        // SQLite orders every number before every text, so a wrong guess would give a wrong answer.
-        for &index in &self.ambiguous_parameters {
-            if let Value::Text(text) = &parameters[index]
-                && text.parse().is_ok_and(f64::is_finite)
-            {
-                let hint = format!("write ${}::int, ::float8 or ::text", index + 1);
-                return Err(create_ambiguity_error(index, "could be a number or text", hint));
             }
         }
         let get_text =
@@ -147,35 +134,17 @@ impl PreparedStatement {
                 return Err(create_ambiguity_error(index, "could be bytes or text", hint));
             }
         }
-        for (index, parameter) in parameters.iter().enumerate().filter(|_| self.has_division) {
-            if matches!(parameter, Value::Integer(_))
-                && get_text(index).is_some_and(|it| it.contains(&b'.'))
-            {
-                let hint = format!("write ${}::float8, or pass it without a fraction", index + 1);
-                return Err(create_ambiguity_error(
-                    index,
-                    "could be divided as an integer or as a real number",
-                    hint,
-                ));
-            }
-        }
-        for &index in &self.time_parameters {
+        for &index in &self.description.time_parameters {
             if get_text(index).is_some_and(is_date_with_offset) {
                 let problem = "could be a date or the time at which it starts in another zone";
                 let hint = format!("write ${}::date, or pass a time of day", index + 1);
                 return Err(create_ambiguity_error(index, problem, hint));
             }
         }
-        for &index in &self.respelled_parameters {
-            if get_text(index).is_some_and(|text| text != parameters[index].to_string().as_bytes())
-            {
-                let problem =
-                    format!("is used both as text and as {}", self.parameter_types[index].sql_name);
-                return Err(create_ambiguity_error(
-                    index,
-                    &problem,
-                    "pass the value in two parameters".into(),
-                ));
+        for (index, value) in parameters.iter().enumerate() {
+            let spelling = get_text(index).and_then(|bytes| str::from_utf8(bytes).ok());
+            if let Some(ambiguity) = self.description.find_ambiguity(index, spelling, value) {
+                return Err(convert_ambiguity(ambiguity));
             }
         }
         Ok(parameters)
@@ -184,7 +153,10 @@ impl PreparedStatement {
 
 /// Returns the error for the parameter with `index`, of which `problem` is the predicate.
 fn create_ambiguity_error(index: usize, problem: &str, hint: String) -> WireError {
-    let message = format!("parameter ${} {problem}", index + 1);
+    convert_ambiguity(ParameterAmbiguity::new(index, problem, hint))
+}
+
+fn convert_ambiguity(ParameterAmbiguity { message, hint }: ParameterAmbiguity) -> WireError {
     WireError::new(sqlstate::INDETERMINATE_DATATYPE, message).with_hint(hint)
 }
 
@@ -204,6 +176,18 @@ fn find_declared_type(oid: u32) -> Result<Option<WireType>> {
             Err(SqlError::Unsupported(format!("a parameter whose type has the OID {oid}")).into())
         }
         wire_type => Ok(wire_type),
+    }
+}
+
+/// Returns the name of the type `oid`, if the engine cannot tell that type from the value of a parameter.
+fn find_parameter_cast(oid: u32) -> Option<String> {
+    match WireType::find_by_oid(oid) {
+        Some(WireType { name, column_type, .. }) => {
+            let is_implied =
+                column_type != ColumnType::Json && ![DATE_OID, LOCAL_TIME_OID].contains(&oid);
+            (!is_implied).then(|| name.into())
+        }
+        None => Some(ExtendedWireType::find_by_oid(oid)?.format_name()),
     }
 }
 
@@ -230,7 +214,8 @@ impl Session<'_> {
         require_capacity("prepared statements", executor.statements.len(), MAX_STATEMENT_COUNT)?;
         let mut extended_types =
             parse.type_oids.iter().map(|oid| ExtendedWireType::find_by_oid(*oid)).collect_vec();
-        let mut commands = parse_typed_commands(&parse.query, &extended_types)?;
+        let casts = parse.type_oids.iter().copied().map(find_parameter_cast).collect_vec();
+        let mut commands = parse_typed_commands(&parse.query, &casts)?;
         let command = commands.pop();
         if !commands.is_empty() {
             return Err(SqlError::Syntax("a prepared statement has one command".into()).into());
@@ -243,18 +228,7 @@ impl Session<'_> {
         };
         let mut declared_types: Vec<_> =
             types.iter().map(|known| Some(known.as_ref()?.column_type)).collect();
-        let Description {
-            parameter_types: inferred_types,
-            ambiguous_parameters,
-            respelled_parameters,
-            date_parameters,
-            local_time_parameters,
-            rounded_parameters,
-            time_parameters,
-            extended_parameters,
-            mut columns,
-            ..
-        } = match statement {
+        let mut description = match statement {
             Some(statement) => executor.connection.describe(statement, &declared_types)?,
             None => Description::default(),
         };
@@ -263,22 +237,26 @@ impl Session<'_> {
         let mut text_parameters = Vec::new();
         if let Some(statement) = statement.filter(|_| !numeric_parameters.is_empty()) {
             numeric_parameters.iter().for_each(|&index| declared_types[index] = None);
-            let description = executor.connection.describe(statement, &declared_types)?;
-            let implied_types = description.parameter_types;
-            text_parameters = description.text_parameters;
-            numeric_parameters
-                .retain(|&index| implied_types.get(index) != Some(&Some(ColumnType::Text)));
+            let implied = executor.connection.describe(statement, &declared_types)?;
+            // An element is text only for lack of another type.
+            numeric_parameters.retain(|index| {
+                implied.parameter_types.get(*index) != Some(&Some(ColumnType::Text))
+                    || implied.element_parameters.contains(index)
+            });
+            text_parameters = implied.text_parameters;
         }
-        let has_division = match statement.map(Statement::text).filter(|text| text.contains('/')) {
-            Some(text) => {
-                tokenize(text).map_err(SqlError::from)?.iter().any(|it| it.is_symbol("/"))
-            }
-            None => false,
-        };
+        let mut columns = std::mem::take(&mut description.columns);
+        let Description {
+            parameter_types: inferred_types,
+            date_parameters,
+            local_time_parameters,
+            extended_parameters,
+            ..
+        } = &description;
         types.resize(types.len().max(inferred_types.len()), None);
         extended_types.resize(types.len(), None);
         for (index, extended_type) in
-            extended_parameters.into_iter().filter(|(index, _)| types[*index].is_none())
+            extended_parameters.iter().copied().filter(|(index, _)| types[*index].is_none())
         {
             let written = statement.and_then(|it| ExtendedWireType::find_cast(it.text(), index));
             extended_types[index] = written.or(Some(ExtendedWireType::from_type(extended_type)));
@@ -293,7 +271,7 @@ impl Session<'_> {
         }
         for (indexes, oid) in [(local_time_parameters, LOCAL_TIME_OID), (date_parameters, DATE_OID)]
         {
-            indexes.into_iter().for_each(|index| types[index] = WireType::find_by_oid(oid));
+            indexes.iter().for_each(|&index| types[index] = WireType::find_by_oid(oid));
         }
         for (wire_type, inferred) in types.iter_mut().zip(inferred_types) {
             *wire_type = wire_type.or(inferred.map(WireType::from_column_type));
@@ -306,13 +284,9 @@ impl Session<'_> {
             parameter_types,
             extended_types,
             untyped_parameters,
-            rounded_parameters,
-            ambiguous_parameters,
-            respelled_parameters,
             numeric_parameters,
             text_parameters,
-            has_division,
-            time_parameters,
+            description,
             described_columns: Arc::new(Mutex::new(columns.clone())),
             columns,
         };

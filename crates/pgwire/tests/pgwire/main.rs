@@ -3,6 +3,7 @@
 mod commit_modes;
 mod cursors;
 mod external_drivers;
+mod generated_expressions;
 mod libraries;
 mod lifecycle;
 mod pools;

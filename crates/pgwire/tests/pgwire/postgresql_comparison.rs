@@ -94,7 +94,7 @@ const PREDICATES: [&str; 19] = [
 
 /// A parameter in the text format.
 #[derive(Debug)]
-struct TextParameter(&'static str);
+pub struct TextParameter(pub &'static str);
 
 impl ToSql for TextParameter {
     fn to_sql(&self, _: &Type, output: &mut BytesMut) -> Result<IsNull, BoxedError> {

@@ -1,6 +1,6 @@
 //! PostgreSQL's syntax in statements, in new definitions and in applied migrations.
 
-use anabranch_migrate::{MigrationFile, Plan};
+use anabranch_migrate::{Dialect, MigrationFile, Plan};
 use anabranch_table::{SchemaVersion, Value};
 use anabranch_tree::BulkContext;
 
@@ -257,4 +257,68 @@ fn dates_and_extracted_fields_keep_their_text_in_migrations_and_views() {
     database.migrate(&format!("UPDATE d SET t = {text}; {view}")).unwrap();
     assert_eq!(database.query("SELECT t FROM d ORDER BY id"), expected);
     assert_eq!(database.query("SELECT year || ' ' || day FROM v ORDER BY id"), expected);
+}
+
+#[test]
+fn extracted_text_is_stored_unless_the_migration_was_applied_in_an_earlier_dialect() {
+    const ROWS: &str = "SELECT group_concat(coalesce(t, 'NULL') ORDER BY id) FROM d";
+    for (value, current, earlier) in [
+        ("m ->> 'done'", "true,false", "1,0"),
+        ("nullif(m ->> 'n', '9')", "10,NULL", "10,9"),
+        ("nullif(m ->> 'n', 9)", "10,NULL", "10,NULL"),
+        ("(SELECT count(*) FROM (SELECT '9' INTERSECT SELECT m ->> 'n'))", "0,1", "0,0"),
+        ("jsonb_typeof((m ->> 'done')::jsonb)", "boolean,boolean", "number,number"),
+        (
+            "at::date",
+            "2026-03-01,2026-03-02",
+            "2026-03-01T00:00:00.000000Z,2026-03-02T00:00:00.000000Z",
+        ),
+    ] {
+        let update = format!("UPDATE d SET t = {value}");
+        let mut database = create_documents();
+        database.execute(&update);
+        assert_eq!(database.query(ROWS), current, "{value}");
+        for (is_new, expected) in [(true, current), (false, earlier)] {
+            let mut database = create_documents();
+            let snapshot = &mut database.transaction.snapshot;
+            let file = MigrationFile {
+                version: SchemaVersion(2),
+                name: String::new(),
+                text: update.clone(),
+            };
+            let earlier_file = file.with_dialect(Dialect::Translated);
+            assert!(
+                Plan::compile(&snapshot.schema, &earlier_file)
+                    .is_err_and(|it| it.is_missing_dialect())
+            );
+            let plan = match is_new {
+                true => {
+                    Plan::compile_in_dialect(&snapshot.schema, &file, Dialect::Translated)
+                        .unwrap()
+                        .1
+                }
+                false => Plan::compile_applied(&snapshot.schema, &earlier_file).unwrap(),
+            };
+            *snapshot =
+                plan.run(&BulkContext::new(&database.nodes), snapshot).unwrap().get_output(&plan);
+            assert_eq!(database.query(ROWS), expected, "{value}, is_new: {is_new}");
+        }
+    }
+}
+
+#[test]
+fn new_view_is_refused_where_its_extracted_value_would_miss_equal_text() {
+    let schema = create_documents().transaction.snapshot.schema.clone();
+    let compile_view = |query: &str| {
+        let text = format!("CREATE VIEW v AS {query}");
+        let file = MigrationFile { version: SchemaVersion(2), name: String::new(), text };
+        Plan::compile_applied(&schema, &file).unwrap();
+        Plan::compile_in_dialect(&schema, &file, Dialect::Translated).map(drop)
+    };
+    for template in ["SELECT t FROM d EXCEPT SELECT # FROM d", "SELECT nullif(#, '9') AS n FROM d"]
+    {
+        let error = compile_view(&template.replace('#', "m ->> 'n'")).unwrap_err();
+        assert!(error.to_string().contains("(x ->> 'key')::text"), "{error}");
+        compile_view(&template.replace('#', "(m ->> 'n')::text")).unwrap();
+    }
 }

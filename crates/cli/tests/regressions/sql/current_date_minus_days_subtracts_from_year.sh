@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Through `serve`, `date(t) >= current_date - 30` gives PostgreSQL's answer or is refused, as `t >= current_date - 30` is.
-# Cause: arithmetic on the text of date() or current_date is not refused, so SQLite subtracts from the year, and text exceeds that number.
 # CONTROL=1 subtracts an interval.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, created_at TIMESTAMP)" "INSERT INTO issues VALUES (1, '2001-01-01'), (2, now())"

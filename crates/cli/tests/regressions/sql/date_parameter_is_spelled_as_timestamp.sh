@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A parameter that is declared as date, as psycopg sends a datetime.date, is spelled as a date in JSON and by ::text.
-# Cause: prepare_statement passes only the column type TIMESTAMP to the resolver, which therefore spells a time and a zone.
 # CONTROL=1 also casts the parameter with ::date.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, metadata JSON, is_due BOOLEAN)" \

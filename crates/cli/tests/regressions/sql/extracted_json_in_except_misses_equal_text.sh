@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The result of ->> is text where it is compared with text, also by EXCEPT, INTERSECT and UNION.
-# Cause: list_plain_results skips a query that compares the rows of its arms, so the number 7 is compared with the text '7'.
 # CONTROL=1 writes the same query with NOT IN.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE issues (id TEXT PRIMARY KEY); CREATE TABLE events (id INTEGER PRIMARY KEY, metadata JSON)" \

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The result of ->> is text where it is compared with text, also by nullif.
-# Cause: the comparison of nullif does not convert the result of ->>, so the number 0 is compared with the text '0'.
 # CONTROL=1 writes the CASE that nullif stands for.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, metadata JSON)" \

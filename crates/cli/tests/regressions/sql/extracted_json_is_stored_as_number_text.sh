@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The result of ->> is text where it is used as text, so a TEXT column receives the JSON value's own spelling, as in PostgreSQL.
-# Cause: the resolver of DML does not apply use_extracted_text to a stored value, so SQLite's integer or real is respelled.
 # CONTROL=1 casts the value with ::text.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, metadata JSON, value TEXT)" \

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A parameter that is declared as jsonb, as psycopg sends a Jsonb, is a document to the builders and operators of JSON.
-# Cause: the resolver gives a parameter with a JSON value the type of untyped text, so the builders quote it.
 # CONTROL=1 also casts the parameter with ::jsonb.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, metadata JSON)" "INSERT INTO issues VALUES (1, '{}')"

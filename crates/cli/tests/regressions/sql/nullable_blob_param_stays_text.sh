@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A hexadecimal --param equals its BLOB also inside nullif($1, ''), which is the documented way to pass NULL.
-# Cause: the literal '' makes the parameter text, and text is compared with the BLOB without an error.
 # CONTROL=1 leaves out nullif.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE files (id INTEGER PRIMARY KEY, digest BLOB)" "INSERT INTO files VALUES (1, X'00ff'), (2, X'1234')"

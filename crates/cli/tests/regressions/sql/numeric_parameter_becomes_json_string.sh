@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A parameter that is declared as numeric, as psycopg sends a Decimal, is a number to the builders of JSON and arrays.
-# Cause: prepare_statement describes the statement again without the declared type. The builders then default the parameter to
-# text, which is taken for a use as text.
 # CONTROL=1 declares it as float8.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, metadata JSON)" "INSERT INTO issues VALUES (1, '{}')"

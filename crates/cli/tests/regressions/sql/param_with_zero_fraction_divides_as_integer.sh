@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # `--param 100.0` divides as the literal 100.0 does, or is refused as it is through `serve`.
-# Cause: parse_parameter reads the value as the INTEGER that the column beside it implies, and lacks the check for a division.
 # CONTROL=1 casts the parameter with ::float8.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, done INTEGER, total INTEGER, percent REAL)" "INSERT INTO issues VALUES (1, 1, 8, NULL)"

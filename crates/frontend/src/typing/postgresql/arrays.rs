@@ -127,6 +127,7 @@ fn infer_element_type(
 ) -> Result<(ColumnType, ValueType)> {
     refuse_extended("an element that is", &*values)?;
     values.iter_mut().for_each(use_extracted_text);
+    values.iter().for_each(|value| inference.record_element(value));
     let value_type = unify_alternatives(inference, values.iter_mut().collect())?;
     if let Some(element_type) = (value_type - ValueType::DYNAMIC).predict_column_type() {
         return Ok((element_type, value_type.to_array(element_type)));
@@ -136,7 +137,7 @@ fn infer_element_type(
             "the elements of an array have no common type; cast them".into(),
         ));
     }
-    values.iter().for_each(|value| inference.expect_type(value, ColumnType::Text));
+    values.iter().for_each(|value| inference.suggest_type(value, ColumnType::Text));
     Ok((ColumnType::Text, ValueType::from_element_type(ColumnType::Text)))
 }
 

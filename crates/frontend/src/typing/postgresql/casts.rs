@@ -4,6 +4,7 @@ use anabranch_table::{ColumnType, Value, parse_timestamp};
 
 use super::extended::refuse_zoneless_elements;
 use super::json::use_extracted_text;
+use super::spelling::require_extracted_text;
 use super::{TextRole, apply_function};
 use crate::dialect::TRANSLATED_CASTS;
 use crate::typing::{Inference, ValueType, unite_types};
@@ -36,6 +37,9 @@ pub(in crate::typing) fn translate_cast(
         let parameter = &mut inference.parameters[index];
         parameter.local_time_cast_count += usize::from(is_local_time);
         parameter.has_integer_cast |= column_type == ColumnType::Integer;
+    }
+    if column_type == ColumnType::Json {
+        require_extracted_text(inference, value)?;
     }
     let is_text = value.value_type.contains(ValueType::TEXT);
     let is_checked = match column_type {

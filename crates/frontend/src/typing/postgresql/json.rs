@@ -5,6 +5,7 @@
 
 use anabranch_table::ColumnType;
 
+use super::spelling::{convert_compound_results, convert_nullif_arguments, list_alternatives};
 use super::{TextRole, apply_function};
 use crate::resolver::list_column_values;
 use crate::typing::parameters::can_yield_operand;
@@ -33,6 +34,32 @@ fn is_parameter(value: &Expression) -> bool {
 
 fn is_document(text: &str) -> bool {
     ColumnType::Json.parse_text(text).is_ok()
+}
+
+/// Returns whether `text` is a JSON number or boolean.
+pub(super) fn is_scalar(text: &str) -> bool {
+    matches!(text, "true" | "false")
+        || text.starts_with(|it: char| it == '-' || it.is_ascii_digit()) && is_document(text)
+}
+
+pub(super) fn is_text(value: &Expression) -> bool {
+    value.value_type.is_only(ValueType::PLAIN_TEXT)
+        || is_parameter(value) && value.value_type.contains(ValueType::TEXT)
+}
+
+/// Returns whether `value` is text, NULL or a result of `->` or `->>`.
+pub(super) fn can_be_text(value: &Expression) -> bool {
+    is_text(value) || value.value_type.contains(ValueType::EXTRACTED) || value.value_type.is_empty()
+}
+
+/// Returns whether `values` can all be text, and one of them is text. Unless `is_ordering`, it suffices that
+/// one can yield a parameter that is text.
+fn has_only_text(values: &[&mut Expression], is_ordering: bool) -> bool {
+    let alternatives = Vec::from_iter(values.iter().flat_map(|value| list_alternatives(value)));
+    values.iter().any(|it| is_text(it)) && values.iter().all(|it| can_be_text(it))
+        || !is_ordering
+            && alternatives.iter().any(|it| is_parameter(it))
+            && alternatives.into_iter().all(can_be_text)
 }
 
 /// See [`super::translate_operation`].
@@ -154,32 +181,22 @@ pub(in crate::typing) fn convert_extracted_values(
     if !values.iter().any(|value| is_extracted(value)) {
         return Ok(());
     }
-    let is_text = |value: &Expression| {
-        value.value_type.is_only(ValueType::PLAIN_TEXT)
-            || is_parameter(value) && value.value_type.contains(ValueType::TEXT)
-    };
-    let has_only_text =
-        values.iter().all(|it| is_text(it) || is_extracted(it) || it.value_type.is_empty());
-    if has_only_text && values.iter().any(|value| is_text(value)) {
+    if has_only_text(values, is_ordering) {
         for value in values.iter_mut() {
             use_extracted_text(value);
             // The author of `x ->> 'n' > $1` may mean a number.
-            if let ExpressionKind::Parameter(index) = value.kind {
+            for index in inference.find_parameters(value).into_keys() {
                 inference.parameters[index].has_number_comparison |= is_ordering;
             }
         }
     }
-    let is_scalar = |text: &&str| {
-        matches!(*text, "true" | "false")
-            || text.starts_with(|it: char| it == '-' || it.is_ascii_digit()) && is_document(text)
-    };
     for (left, right) in values[1..].iter().flat_map(|it| [(&values[0], it), (it, &values[0])]) {
         let is_number = right.value_type.is_only(ValueType::ANY_NUMBER);
         let message = if !is_extracted(left) {
             continue;
         } else if is_number && (is_json(left) || is_extracted_text(left)) {
             "cannot compare the result of -> or ->> with a number or a boolean; cast it, as in (x ->> 'key')::int".into()
-        } else if let Some(text) = right.get_text().filter(is_scalar)
+        } else if let Some(text) = right.get_text().filter(|text| is_scalar(text))
             && left.value_type.contains(ValueType::BLOB)
         {
             format!(
@@ -322,7 +339,11 @@ fn add_collation(value: &mut Expression) {
 /// Gives a PostgreSQL client the results of `->>` among the result columns of `query` as text, and those
 /// of `::jsonb` in its spelling.
 pub(crate) fn convert_json_results(inference: &Inference, query: &mut Query) {
-    for result in list_plain_results(query).filter(|_| inference.role == TextRole::WireStatement) {
+    if inference.role != TextRole::WireStatement {
+        return;
+    }
+    convert_compound_results(query);
+    for result in list_plain_results(query) {
         use_extracted_text(result);
         if !matches!(result.kind, ExpressionKind::Collate(_)) {
             format_jsonb(result);
@@ -366,6 +387,7 @@ pub(in crate::typing) fn translate_json_call(
             call.name = JSON_NULLIF_FUNCTION.into();
             return Ok(Some(value.value_type));
         }
+        ("nullif", [value, other]) => convert_nullif_arguments(inference, value, other)?,
         (
             "concat" | "concat_ws" | "length" | "lower" | "ltrim" | "replace" | "rtrim"
             | "string_agg" | "trim" | "upper",
@@ -376,7 +398,7 @@ pub(in crate::typing) fn translate_json_call(
         | ("json_insert" | "json_replace" | "json_set", [_, values @ ..]) => {
             // SQLite nests only what its own JSON functions return.
             let is_cast = |value: &&mut Expression| {
-                value.value_type.contains(ValueType::JSON_CAST)
+                (value.value_type.contains(ValueType::JSON_CAST) || is_parameter(value))
                     && value.kind != ExpressionKind::Operation(Operator::ExtractJson)
             };
             for value in values.iter_mut().filter(|value| is_json(value)).filter(is_cast) {

@@ -25,8 +25,9 @@ const EXTRACTED_TYPE: ValueType = ValueType::JSON
 
 /// Returns the text of `value` as a JSON value, which is `null` for NULL.
 fn format_json(inference: &mut Inference, mut value: Expression) -> Expression {
+    inference.record_element(&value);
     if is_untyped(&value) {
-        inference.expect_type(&value, ColumnType::Text);
+        inference.suggest_type(&value, ColumnType::Text);
     }
     let type_name = arrays::find_array_target(value.value_type)
         .unwrap_or_else(|| value.value_type.get_cast_target().unwrap_or_default().into());

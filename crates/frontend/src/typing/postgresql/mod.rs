@@ -8,6 +8,7 @@ mod extended;
 mod json;
 mod json_functions;
 mod patterns;
+mod spelling;
 mod times;
 
 use anabranch_table::ColumnType;
@@ -24,6 +25,7 @@ pub(crate) use json::{
     collate_json_values, convert_json_key, convert_json_position, convert_json_results,
 };
 pub(crate) use json_functions::JSON_OPERATORS;
+pub(crate) use spelling::{convert_set_operands, convert_stored_value};
 pub(super) use times::infer_field_arithmetic;
 pub(crate) use times::{EXTRACT_FUNCTION, INTERVAL_TYPE};
 
@@ -38,8 +40,11 @@ use crate::{
 pub enum TextRole {
     /// A migration, view, constraint or default of dialect 1, whose result must never change.
     Untranslated,
-    /// Such a text of dialect 2, which has the meaning of a statement.
+    /// Such a text of dialect 2. It has the meaning of a statement, but does not
+    /// [spell values](Self::spells_values).
     Definition,
+    /// An INSERT, UPDATE or DELETE of a migration of dialect 3.
+    DataMigration,
     /// A statement of the command line or the library.
     Statement,
     /// A statement of a PostgreSQL client.
@@ -50,6 +55,12 @@ impl TextRole {
     /// Returns whether the text runs once and is not stored.
     pub(crate) fn is_statement(self) -> bool {
         matches!(self, Self::Statement | Self::WireStatement)
+    }
+
+    /// Returns whether `->>` yields text in a stored value, a compound query, `nullif` and a cast to JSON, and
+    /// whether a date is stored in a TEXT column without a time.
+    pub(crate) fn spells_values(self) -> bool {
+        !matches!(self, Self::Untranslated | Self::Definition)
     }
 
     /// Returns whether PostgreSQL's types and syntax have its meaning.

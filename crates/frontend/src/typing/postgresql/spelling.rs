@@ -1,0 +1,138 @@
+//! Gives values PostgreSQL's text in the positions at which a text of dialect 2 keeps SQLite's value.
+//!
+//! Published migrations and stored views must keep their results, so the conversions depend on
+//! [`super::TextRole::spells_values`]. A new view has no such role, and is refused instead.
+
+use anabranch_table::ColumnType;
+
+use super::apply_function;
+use super::casts::format_implicit_text;
+use super::json::{can_be_text, is_scalar, is_text, use_extracted_text};
+use crate::resolver::list_column_values;
+use crate::typing::parameters::{can_yield_operand, list_result_values};
+use crate::typing::{Inference, ValueType};
+use crate::{
+    CHECK_CAST_FUNCTION, EXTRACTED_TEXT_CAST, Expression, ExpressionKind, Operator, Query, Result,
+    SubqueryKind,
+};
+
+/// Returns whether `value` can be SQLite's value of `->>` on a JSON column, which is 1 for `true`.
+fn is_extracted_value(value: &Expression) -> bool {
+    value.value_type.contains(ValueType::EXTRACTED | ValueType::BLOB)
+}
+
+/// Returns the expressions of which `value` yields one, as far as [`use_extracted_text`] reaches them.
+pub(super) fn list_alternatives(value: &Expression) -> Vec<&Expression> {
+    let operands: Vec<_> = match &value.kind {
+        ExpressionKind::Subquery(SubqueryKind::Scalar, query) if query.arms.len() == 1 => {
+            list_result_values(query, 0).collect()
+        }
+        ExpressionKind::Call(call) if matches!(call.name.as_str(), "max" | "min") => Vec::new(),
+        ExpressionKind::Alias { .. } => Vec::new(),
+        _ => (0..value.operands.len())
+            .filter(|&index| can_yield_operand(value, index))
+            .map(|index| &value.operands[index])
+            .collect(),
+    };
+    match operands.is_empty() {
+        true => vec![value],
+        false => operands.into_iter().flat_map(list_alternatives).collect(),
+    }
+}
+
+/// Returns whether `value` can yield a `nullif` whose second argument is a number, which equals no text.
+fn has_numeric_nullif(value: &Expression) -> bool {
+    let is_numeric_nullif = matches!(&value.kind, ExpressionKind::Call(call) if call.name == "nullif")
+        && value.operands.last().is_some_and(|it| it.value_type.is_only(ValueType::ANY_NUMBER));
+    is_numeric_nullif
+        || (value.operands.iter().enumerate())
+            .any(|(index, operand)| can_yield_operand(value, index) && has_numeric_nullif(operand))
+}
+
+/// Makes each `->>` that `value` can yield return text. Where that is impossible, as for a column of a
+/// subquery, `value` fails for the numbers that do not determine their spelling in the document.
+pub(super) fn require_extracted_text(inference: &Inference, value: &mut Expression) -> Result<()> {
+    if !is_extracted_value(value) {
+        return Ok(());
+    }
+    if !inference.role.spells_values() {
+        return inference.refuse_new_text(
+            "this result of ->> is a number for a JSON number or boolean; write (x ->> 'key')::text".into(),
+        );
+    }
+    if !has_numeric_nullif(value) {
+        use_extracted_text(value);
+    }
+    if is_extracted_value(value) {
+        let target = Expression::from_text(EXTRACTED_TEXT_CAST);
+        apply_function(value, CHECK_CAST_FUNCTION, [target], ValueType::UNKNOWN);
+        let kind = ExpressionKind::Operation(Operator::Cast(ColumnType::Text));
+        *value = Expression::new(kind, vec![std::mem::take(value)], ValueType::TEXT);
+    }
+    Ok(())
+}
+
+/// Converts `value`, which is stored in a column of `column_type`, and infers its parameters from that.
+pub(crate) fn convert_stored_value(
+    inference: &mut Inference,
+    value: &mut Expression,
+    column_type: ColumnType,
+) -> Result<()> {
+    inference.expect_type(value, column_type);
+    match column_type {
+        ColumnType::Text
+            if value.value_type == ValueType::DATE && inference.role.spells_values() =>
+        {
+            format_implicit_text(value)
+        }
+        ColumnType::Text | ColumnType::Json => require_extracted_text(inference, value),
+        _ => Ok(()),
+    }
+}
+
+/// Converts the `values` of one result column of a compound query that compares its rows.
+pub(crate) fn convert_set_operands(
+    inference: &Inference,
+    values: Vec<&mut Expression>,
+) -> Result<()> {
+    let alternatives = Vec::from_iter(values.iter().flat_map(|value| list_alternatives(value)));
+    if !alternatives.iter().any(|it| is_text(it)) || !alternatives.into_iter().all(can_be_text) {
+        return Ok(());
+    }
+    values.into_iter().try_for_each(|value| require_extracted_text(inference, value))
+}
+
+/// Converts the arguments of `nullif(value, other)`.
+pub(super) fn convert_nullif_arguments(
+    inference: &Inference,
+    value: &mut Expression,
+    other: &mut Expression,
+) -> Result<()> {
+    // No number or boolean has that spelling, so `nullif(x ->> 'n', '') > 9` can still compare numbers.
+    if other.get_text().is_some_and(|text| !is_scalar(text)) {
+        return Ok(());
+    }
+    // Otherwise a use of the result as text would convert only the first argument.
+    if is_extracted_value(value) && is_extracted_value(other) {
+        return [value, other].into_iter().try_for_each(|it| require_extracted_text(inference, it));
+    }
+    convert_set_operands(inference, vec![value, other])
+}
+
+/// Makes each result column of `query` text whose arms all yield text or `->>`.
+pub(super) fn convert_compound_results(query: &mut Query) {
+    let is_convertible = |value: &&mut Expression| {
+        !has_numeric_nullif(value)
+            && list_alternatives(value).into_iter().all(|it| {
+                it.kind == ExpressionKind::Operation(Operator::ExtractValue)
+                    || it.value_type.is_empty()
+                    || is_text(it)
+            })
+    };
+    for index in 0..query.get_column_count() {
+        let values = list_column_values(query, index);
+        if values.iter().all(is_convertible) {
+            values.into_iter().for_each(use_extracted_text);
+        }
+    }
+}

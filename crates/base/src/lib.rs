@@ -1,5 +1,7 @@
-//! Error codes, hash identifiers, the versioned record encoding, the user's directories and timers.
+//! Error codes, hash identifiers, the versioned record encoding, the user's directories, timers and background
+//! processes.
 
+mod background_process;
 mod codec;
 mod environment;
 mod error_code;
@@ -9,6 +11,7 @@ mod metered;
 mod timing;
 mod varint;
 
+pub use background_process::{BackgroundRole, spawn_background_process};
 pub use codec::{
     DecodeError, Record, append_encoded, decode, decode_message, decode_prefix, encode,
 };

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anabranch_base::get_variable;
 use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, getrlimit};
 
 use crate::channel::{Channel, Event, Request};
 use crate::identity::{Process, list_addresses};
@@ -19,6 +20,10 @@ use crate::{AUTHOR_VARIABLE, LOST_WORKER_VARIABLE, TOKEN_VARIABLE, is_enabled};
 
 /// The commands that workers may run. A worker parses the arguments, and refuses what it must not run.
 const COMMAND_NAMES: [&str; 7] = ["commit", "migrate", "pull", "push", "sql", "status", "sync"];
+/// Names a file that the worker opens itself.
+const CREDENTIALS_VARIABLE: &str = "ANABRANCH_CREDENTIALS";
+/// The most symbolic links that Linux follows in one path.
+const MAX_LINK_COUNT: usize = 40;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A worker is killed if it is paused, or has not started the command, in this many consecutive checks.
 const MAX_STALLED_CHECK_COUNT: u32 = 10;
@@ -58,8 +63,22 @@ impl Loss {
 
 /// Returns whether this process's environment and streams allow forwarding.
 pub fn can_forward() -> bool {
-    // A worker is outside the terminal's job control.
-    is_enabled() && !io::stdout().is_terminal() && !io::stderr().is_terminal()
+    is_enabled()
+        // A worker is outside the terminal's job control.
+        && !io::stdout().is_terminal()
+        && !io::stderr().is_terminal()
+        // A worker's limit would count the time of all of its commands.
+        && getrlimit(Resource::Cpu).current.is_none()
+        && !std::env::var_os(CREDENTIALS_VARIABLE).is_some_and(|it| is_process_specific(it.into()))
+}
+
+/// Returns whether `path` may name another file in a worker, as `/dev/stdin` and `/dev/fd/3` do.
+fn is_process_specific(path: PathBuf) -> bool {
+    let follow_link = |path: &PathBuf| Some(path.parent()?.join(path.read_link().ok()?));
+    std::iter::successors(Some(path), follow_link).take(MAX_LINK_COUNT).any(|path| {
+        let directory = path.parent().and_then(|parent| parent.canonicalize().ok());
+        directory.is_some_and(|it| it.starts_with("/proc") || it == Path::new("/dev"))
+    })
 }
 
 /// Offers this process's command to the workers of its store that run `executable`. `inspect_clone`

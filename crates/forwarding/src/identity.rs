@@ -79,6 +79,8 @@ pub struct Privileges {
     status_lines: String,
     limits: String,
     nice_value: i32,
+    scheduling_policy: i32,
+    io_priority: libc::c_long,
     security_label: Option<String>,
 }
 
@@ -137,7 +139,20 @@ impl Process {
     /// Returns what must be equal in a worker and its client.
     pub fn read_privileges(self) -> io::Result<Privileges> {
         let is_relevant = |line: &&str| STATUS_PREFIXES.iter().any(|name| line.starts_with(name));
+        const IOPRIO_WHO_PROCESS: libc::c_int = 1;
+        /// Kernels report the default as no class or as the best-effort class, at level 0 or 4.
+        const DEFAULT_IO_PRIORITIES: [libc::c_long; 3] = [0, 4, 2 << 13 | 4];
+        // SAFETY: these calls take no pointers.
+        let (scheduling_policy, io_priority) = unsafe {
+            let id = self.get_id();
+            (
+                libc::sched_getscheduler(id),
+                libc::syscall(libc::SYS_ioprio_get, IOPRIO_WHO_PROCESS, id),
+            )
+        };
         Ok(Privileges {
+            scheduling_policy,
+            io_priority: if DEFAULT_IO_PRIORITIES.contains(&io_priority) { 0 } else { io_priority },
             status_lines: self.read_file("status")?.lines().filter(is_relevant).collect(),
             limits: self.read_file("limits")?,
             nice_value: getpriority_process(Some(self.0))?,

@@ -88,11 +88,19 @@ impl FetchDaemon {
         let reference = mirrors.get_catalog().get_reference_name(range);
         self.compactor.start_if_due(store, &reference, self.is_superseded);
         // Garbage collection waits for writers, so no guard is held while this waits for entries.
-        let waited = mirrors.prepare_pull(range).ok().flatten().and_then(|mut pull| {
-            pull.request.should_wait = !self.is_superseded;
-            pull.request.build = self.builder.create_report();
-            mirrors.request_entries(pull.request.clone()).ok().map(|reply| (pull, reply))
-        });
+        // Nor is one held while it retries an unavailable remote.
+        let waited = match mirrors.prepare_pull(range).ok().flatten() {
+            Some(mut pull) => {
+                pull.request.should_wait = !self.is_superseded;
+                pull.request.build = self.builder.create_report();
+                mirrors.request_entries(pull.request.clone()).map(|reply| Some((pull, reply)))
+            }
+            None => self.remote.client.get_database_status().map(|_| None).map_err(Into::into),
+        };
+        let waited = match waited {
+            Err(error) if error.get_code() == ErrorCode::Unavailable => return Err(error),
+            waited => waited.ok().flatten(),
+        };
         self.next_batch_time = Instant::now() + MIN_BATCH_INTERVAL;
         let guard = store.chunks.begin_write()?;
         let (mirror, reply) = match waited {

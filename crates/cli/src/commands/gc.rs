@@ -1,10 +1,10 @@
 //! `gc`: collects garbage, on request or in a process that a write has started.
 
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use anabranch_base::{BackgroundRole, spawn_background_process};
 use serde_json::json;
 
 use crate::context::Context;
@@ -31,7 +31,7 @@ pub struct Arguments {
     /// Collect only if it is due, at a low priority and a limited rate
     #[arg(long, conflicts_with = "dry_run")]
     auto: bool,
-    /// Leave time for a copy of the clone before its files are removed
+    /// Leave the removal of the clone's own files to its next write
     #[arg(long, hide = true, requires = "auto")]
     detached: bool,
     /// Free the shared data of clones that cannot be found and were unused for this long [default: 7d]
@@ -62,16 +62,14 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     output.print_line(format_args!("{verb} {freed} of {}", format_size(report.bytes_before)))
 }
 
-/// Starts `gc --auto` for the clone in `directory`. The process has its own process group and none of
-/// this one's streams, so neither Ctrl-C nor a reader of a pipe sees it. If it cannot start, the next
-/// write tries again.
+/// Starts `gc --auto` for the clone in `directory`. If it cannot start, the next write tries again.
 pub fn spawn_collector(directory: &Path) {
     let Ok(executable) = std::env::current_exe() else { return };
     let mut command = Command::new(executable);
     command.arg("-C").arg(directory).args(["gc", "--auto", "--detached"]);
-    command.current_dir("/").process_group(0);
+    command.current_dir("/");
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
-    if let Ok(mut child) = command.spawn() {
+    if let Ok(mut child) = spawn_background_process(command, BackgroundRole::Helper) {
         // A long-lived command must not accumulate zombie processes.
         std::thread::Builder::new().spawn(move || child.wait()).ok();
     }

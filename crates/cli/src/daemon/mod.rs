@@ -13,11 +13,12 @@ use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use anabranch_base::get_variable;
+use anabranch_base::{BackgroundRole, get_variable, spawn_background_process};
 use anabranch_client::{Credentials, DaemonTarget, Repository};
 use anabranch_forwarding::{
     AUTHOR_VARIABLE, CloneUse, DAEMON_VARIABLE, DaemonAddress, DaemonRequest,
-    IDLE_TIMEOUT_VARIABLE, Process, RemoteAccess, TOKEN_VARIABLE, compute_fingerprint,
+    IDLE_TIMEOUT_VARIABLE, LOST_WORKER_VARIABLE, Process, RemoteAccess, TOKEN_VARIABLE,
+    compute_fingerprint,
 };
 
 pub use self::service::{run_automatic_daemon, start_manual_daemon};
@@ -122,7 +123,8 @@ fn spawn_daemon(
     address.connect()?.0.send(request, &[])?;
     let mut command = create_own_command()?;
     command.args(["daemon", "run"]).arg(&target.store_directory).current_dir("/");
-    let mut child = command.stdin(OwnedFd::from(listener)).spawn()?;
+    command.stdin(OwnedFd::from(listener));
+    let mut child = spawn_background_process(command, BackgroundRole::Daemon)?;
     // A long-lived command must not accumulate zombie processes.
     std::thread::Builder::new().spawn(move || child.wait()).map(drop)
 }
@@ -130,7 +132,7 @@ fn spawn_daemon(
 /// Returns a command for this executable, without this process's streams, token and author.
 fn create_own_command() -> io::Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.env_remove(AUTHOR_VARIABLE).env_remove(TOKEN_VARIABLE);
+    command.env_remove(AUTHOR_VARIABLE).env_remove(TOKEN_VARIABLE).env_remove(LOST_WORKER_VARIABLE);
     command.stdout(Stdio::null()).stderr(Stdio::null());
     Ok(command)
 }

@@ -1,8 +1,8 @@
 //! The daemon's main loop, which receives the commands' messages and decides when to exit.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,6 @@ use anabranch_forwarding::{
     read_file_id, wait_for_events,
 };
 use rustix::event::{PollFd, PollFlags};
-use rustix::io::{FdFlags, fcntl_getfd};
 
 use super::followers::Followers;
 use super::workers::Workers;
@@ -39,9 +38,6 @@ pub fn run_automatic_daemon(store_directory: &Path, context: &Context) -> Result
         CommandError::create_usage("stdin is not the socket of a fetch daemon")
             .with_hint("run `anabranch fetch --follow` instead")
     })?;
-    // Signals for the command's terminal or process group must not reach the daemon.
-    rustix::process::setsid().ok();
-    close_inherited_files()?;
     let mut service = Service::new(store_directory, context.create_options()?, true)?;
     let executable = std::env::current_exe()?;
     let is_outdated = || read_file_id(&executable).ok() != read_file_id(OWN_EXECUTABLE).ok();
@@ -70,22 +66,6 @@ pub fn start_manual_daemon(repository: &Repository) -> Result<()> {
             }
         }
     })?;
-    Ok(())
-}
-
-/// Closes what the command's parent has left open, such as a pipe that it reads or the lock of `flock`.
-fn close_inherited_files() -> io::Result<()> {
-    let names = fs::read_dir("/proc/self/fd")?.map(|entry| Ok(entry?.file_name()));
-    let names = names.collect::<io::Result<Vec<_>>>()?;
-    for descriptor in names.iter().filter_map(|name| name.to_str()?.parse().ok()) {
-        // SAFETY: there is no other thread. A descriptor without CLOEXEC is inherited, so nothing owns it.
-        unsafe {
-            let flags = fcntl_getfd(BorrowedFd::borrow_raw(descriptor));
-            if descriptor > 2 && flags.is_ok_and(|flags| !flags.contains(FdFlags::CLOEXEC)) {
-                rustix::io::close(descriptor);
-            }
-        }
-    }
     Ok(())
 }
 

@@ -2,11 +2,11 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::{Duration, Instant};
 
+use anabranch_base::{BackgroundRole, spawn_background_process};
 use anabranch_forwarding::{Channel, MAX_WORKER_COUNT, RemoteAccess, is_enabled};
 
 use super::create_own_command;
@@ -138,6 +138,5 @@ fn spawn_worker(store_directory: &Path, preloads_code: bool) -> io::Result<(Chil
     let mut command = create_own_command()?;
     command.args(["daemon", "worker"]).arg(store_directory).stdin(OwnedFd::from(worker_channel));
     command.args(preloads_code.then_some("--preload"));
-    // Ctrl-C and Ctrl-Z in the terminal of `fetch --follow` must not reach the clients' commands.
-    Ok((command.process_group(0).spawn()?, channel))
+    Ok((spawn_background_process(command, BackgroundRole::Helper)?, channel))
 }

@@ -3,12 +3,11 @@
 use std::fs::File;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::OpenOptionsExt;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anabranch_base::ErrorCode;
+use anabranch_base::{BackgroundRole, ErrorCode, spawn_background_process};
 use anabranch_protocol::NodeRole;
 use anabranch_store::{FileSystem, IoResultExt, OsFileSystem};
 use rustix::process::{Pid, Signal, kill_process};
@@ -121,9 +120,8 @@ fn spawn_node(node: &NodeReport) -> Result<Child> {
     let mut command = Command::new(&executable);
     command.args(["server", "--config"]).arg(&node.config_file).env_remove("ANABRANCH_TOKEN");
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log.with_path("open", &log_path)?);
-    // SAFETY: `setsid` is one system call, which is async-signal-safe.
-    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
-    Ok(command.current_dir("/").spawn().with_path("run", &executable)?)
+    command.current_dir("/");
+    Ok(spawn_background_process(command, BackgroundRole::Server).with_path("run", &executable)?)
 }
 
 fn check_running(child: &mut Child, node: &NodeReport) -> Result<()> {

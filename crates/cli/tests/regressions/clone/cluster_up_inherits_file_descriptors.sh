@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The nodes that `cluster up` starts hold no file descriptor of its caller, so the caller's lock is released and its pipes reach EOF.
-# Cause: spawn_node (server/src/cluster/local.rs) replaces only descriptors 0 to 2. CONTROL=1 closes the lock's descriptor before the command.
+# CONTROL=1 closes the lock's descriptor before the command.
 . "$(dirname "$0")/../common.sh"
 reserve_ports
 flock ${CONTROL:+--close} setup.lock "$binary" cluster up --data remote --nodes 1 --base-port $((base_port + 1)) 9>&-

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The lock of `flock FILE anabranch ...` is free when the command has exited, also if it has started a collection.
-# Cause: `gc --auto` inherits every descriptor above 2, and lingers for up to a minute. The fetch daemon closes them.
 . "$(dirname "$0")/../common.sh"
 require_programs flock
 require_idle_machine

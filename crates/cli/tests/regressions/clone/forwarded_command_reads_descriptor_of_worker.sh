@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A command that gets its credentials file on a descriptor works beside a fetch daemon, as it does without one.
-# Cause: the worker opens the path of ANABRANCH_CREDENTIALS itself, so `/dev/fd/3` and `/dev/stdin` name its own descriptors.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "INSERT INTO t VALUES (1)" publisher
 printf '[[remote]]\nurl = "%s"\ntoken = "%s"\n' "$cluster_url" "$ANABRANCH_TOKEN" >credentials.toml

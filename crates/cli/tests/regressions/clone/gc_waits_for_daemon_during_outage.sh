@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # While the remote is down, `gc` of a small shared store does not wait for the fetch daemon's retry timeout.
-# Cause: apply_next_entries (mirror/src/daemon.rs) holds the write guard while fetch_mirror retries. CONTROL=1 starts no daemon.
+# CONTROL=1 starts no daemon.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY)" "INSERT INTO issues VALUES (1)" a

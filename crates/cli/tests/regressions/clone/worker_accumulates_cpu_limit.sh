@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Under `ulimit -t`, a command that needs a fraction of the limit succeeds, also if it is forwarded.
-# Cause: a worker inherits RLIMIT_CPU, which counts the time of all its commands, so the kernel kills it during one of them.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "INSERT INTO t VALUES (1)" publisher
 [ -z "${CONTROL:-}" ] || export ANABRANCH_NO_FORWARDING=1

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anabranch_mirror::{ReplyFilter, TailPolicy};
 use anabranch_protocol::{ClientOptions, Credentials, RemoteClient, RemoteError, RemoteUrl};
-use anabranch_store::{BulkPriority, DEFAULT_LEASE_TIMEOUT, FileSystem, OsFileSystem};
+use anabranch_store::{BulkPriority, ChunkHash, DEFAULT_LEASE_TIMEOUT, FileSystem, OsFileSystem};
 
 use crate::{Progress, ProgressCallback, WarningCallback};
 
@@ -76,6 +76,9 @@ pub struct Options {
     pub file_system: Arc<dyn FileSystem>,
     /// Sees the replies to a lazy clone's fetches. Tests substitute one that injects faults.
     pub reply_filter: Option<ReplyFilter>,
+    /// Receives a chunk that a saved state needs and that its pins in the shared store do not reach. Tests set
+    /// it. Every write then reads the whole clone.
+    pub unpinned_chunk_callback: Option<Arc<dyn Fn(ChunkHash) + Send + Sync>>,
     /// Returns the time of commits, in microseconds since the Unix epoch.
     pub clock: Arc<dyn Fn() -> i64 + Send + Sync>,
 }
@@ -103,6 +106,7 @@ impl Default for Options {
             lease_timeout: DEFAULT_LEASE_TIMEOUT,
             file_system: Arc::new(OsFileSystem),
             reply_filter: None,
+            unpinned_chunk_callback: None,
             clock: Arc::new(read_system_clock),
         }
     }

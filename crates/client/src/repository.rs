@@ -598,7 +598,8 @@ impl Repository {
     }
 
     /// Like [`Self::collect_due_garbage`], for a process that outlives the write which started it.
-    /// It removes no file that a copy of the clone may need, until the clone has been written again.
+    /// It leaves the removal of the clone's own segments to the next write, so the clone may be copied
+    /// or restored meanwhile.
     pub fn collect_due_garbage_beside_copies(&self) -> Result<GarbageReport> {
         maintenance::collect_due_garbage(&self.storage, true)
     }

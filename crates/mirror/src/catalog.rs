@@ -11,10 +11,14 @@ use anabranch_store::{ChunkHash, ChunkStore};
 use anabranch_table::SchemaVersion;
 use itertools::Itertools;
 
+use crate::hint_file::HintFile;
 use crate::lock::MirrorLock;
+use crate::mismatch::record_wrong_tails;
 use crate::{MirrorStore, Result, VersionRange};
 
 pub(crate) const REFERENCE_PREFIX: &str = "mirror-";
+/// The file whose value changes whenever a repair discards the mirrors.
+const EPOCH_FILE: &str = "repair-epoch";
 
 /// A state of a remote branch whose chunks are durable in the store.
 #[derive(Clone)]
@@ -51,6 +55,18 @@ pub struct Catalog {
     prefix: String,
     /// The start of `prefix` that the siblings share.
     sibling_prefix: String,
+    /// The value of [`EPOCH_FILE`] before any mirror was read.
+    epoch: Option<u64>,
+}
+
+/// Removes all mirrors, because they may be damaged. A writer that has read one no longer publishes its
+/// successor, and a tail that is wrong is recorded for the clones that have read it.
+pub fn discard_mirrors(store: &MirrorStore) -> Result<()> {
+    record_wrong_tails(store)?;
+    // A writer that starts in the new epoch finds no mirror, except one that the second pass removes.
+    remove_mirrors(store, |_| true)?;
+    HintFile::new(store, EPOCH_FILE).write(&store.chunks.get_file_system().generate_nonce());
+    remove_mirrors(store, |_| true)
 }
 
 /// Removes the mirrors, of all branches, whose versions `is_removed` accepts.
@@ -145,7 +161,8 @@ impl Catalog {
         let location_hash = format_hash(&compute_hash(location.as_bytes()));
         let sibling_prefix = format_sibling_prefix(database_id, branch_name);
         let prefix = format!("{sibling_prefix}{location_hash:.16}-");
-        Self { store: store.clone(), prefix, sibling_prefix }
+        let epoch = HintFile::new(store, EPOCH_FILE).read();
+        Self { store: store.clone(), prefix, sibling_prefix, epoch }
     }
 
     pub(crate) fn get_reference_name(&self, range: VersionRange) -> String {
@@ -242,7 +259,11 @@ impl Catalog {
         }
     }
 
+    /// Records `mirror`, unless a repair has discarded the mirrors from which it may derive.
     pub(crate) fn write_reference(&self, mirror: &Mirror) -> Result<()> {
+        if HintFile::new(&self.store, EPOCH_FILE).read() != self.epoch {
+            return Ok(());
+        }
         let name = self.get_reference_name(VersionRange::from_branch(&mirror.branch));
         Ok(self.store.chunks.write_reference(&name, &mirror.hash)?)
     }

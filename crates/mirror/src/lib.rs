@@ -44,7 +44,8 @@ mod work_lock;
 mod writer;
 
 pub use catalog::{
-    Catalog, Mirror, list_branch_mirrors, remove_mirrors, remove_superseded_mirrors,
+    Catalog, Mirror, discard_mirrors, list_branch_mirrors, remove_mirrors,
+    remove_superseded_mirrors,
 };
 pub use compaction::compact_mirrors;
 pub use daemon::FetchDaemon;

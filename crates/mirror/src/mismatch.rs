@@ -3,18 +3,48 @@
 //! It removes the branch's mirrors, so that the next pull downloads the remote's trees. Clones may
 //! have read the tail already, so a file in the store tells each of them at its next request.
 
+use anabranch_base::{compute_hash, encode, format_hash};
 use anabranch_history::{Branch, HistoryError};
-use anabranch_tree::{Tree, TreeError};
+use anabranch_tree::TreeError;
 
-use crate::catalog::get_sibling_prefix;
+use crate::catalog::{get_sibling_prefix, list_all_hashes};
 use crate::hint_file::HintFile;
-use crate::{MirrorError, MirrorStore, Mirrors, Result, VersionRange, Warning};
+use crate::{MirrorError, MirrorStore, Result, Warning};
 
-/// The [`Branch::get_compacted_log`] of the states with the wrong tail, and the cause.
-type Mismatch = (Tree, String);
+/// Opens the file with the cause why the tail of `branch` is wrong. Every state that continues that tail
+/// has the same [`Branch::get_compacted_log`], whatever its branch or remote.
+fn open_file<'a>(store: &'a MirrorStore, branch: &Branch) -> HintFile<'a> {
+    let hash = format_hash(&compute_hash(&encode(&branch.get_compacted_log())));
+    HintFile::new(store, &format!("mismatch-{hash:.32}"))
+}
 
-fn open_file<'a>(store: &'a MirrorStore, reference: &str) -> HintFile<'a> {
-    HintFile::new(store, &format!("{}mismatch", get_sibling_prefix(reference)))
+/// Records `error` if it shows that the tail of `branch` is wrong, and returns whether it does.
+fn record_mismatch(store: &MirrorStore, branch: &Branch, error: &MirrorError) -> bool {
+    let is_mismatch = matches!(
+        error,
+        MirrorError::Tree(TreeError::InvalidDelta { .. })
+            | MirrorError::History(
+                HistoryError::HashMismatch { .. }
+                    | HistoryError::Tree(TreeError::InvalidDelta { .. })
+            )
+    );
+    if is_mismatch {
+        open_file(store, branch).write(&error.to_string());
+    }
+    is_mismatch
+}
+
+/// Verifies the tails of all mirrors, which no compaction does once they are removed.
+pub(crate) fn record_wrong_tails(store: &MirrorStore) -> Result<()> {
+    for hash in list_all_hashes(store)? {
+        if let Ok(branch) = store.history.get_nodes().get_object::<Branch>(&hash)
+            && branch.has_deltas()
+            && let Err(error) = store.history.verify_head(&branch)
+        {
+            record_mismatch(store, &branch, &error.into());
+        }
+    }
+    Ok(())
 }
 
 /// Removes the mirrors of the branch of `reference` if `error` shows that the tail of `branch` is
@@ -25,15 +55,9 @@ pub(crate) fn reject_wrong_rows(
     branch: &Branch,
     error: MirrorError,
 ) -> MirrorError {
-    let (MirrorError::Tree(TreeError::InvalidDelta { .. })
-    | MirrorError::History(
-        HistoryError::HashMismatch { .. } | HistoryError::Tree(TreeError::InvalidDelta { .. }),
-    )) = error
-    else {
+    if !record_mismatch(store, branch, &error) {
         return error;
-    };
-    let mismatch: Mismatch = (branch.get_compacted_log(), error.to_string());
-    open_file(store, reference).write(&mismatch);
+    }
     // The mirrors of other versions and URLs may have been derived from this one.
     let remove_mirrors = || -> Result<()> {
         for (name, _) in store.chunks.list_references(get_sibling_prefix(reference))? {
@@ -41,19 +65,16 @@ pub(crate) fn reject_wrong_rows(
         }
         Ok(())
     };
-    remove_mirrors().err().unwrap_or(MirrorError::WrongRows(mismatch.1))
+    remove_mirrors().err().unwrap_or(MirrorError::WrongRows(error.to_string()))
 }
 
-impl Mirrors {
+impl MirrorStore {
     /// Reports a warning if `head`, the branch of a clone, continues a tail that has turned out wrong.
     pub fn warn_of_wrong_rows(&self, head: &Branch) {
-        let (store, range) = (self.get_store(), VersionRange::from_branch(head));
         if head.has_deltas()
-            && let Some((compacted_log, cause)) =
-                open_file(store, &self.get_catalog().get_reference_name(range)).read::<Mismatch>()
-            && compacted_log == head.get_compacted_log()
+            && let Some(cause) = open_file(self, head).read()
         {
-            store.report_warning(&Warning::WrongRows(cause));
+            self.report_warning(&Warning::WrongRows(cause));
         }
     }
 }

@@ -21,21 +21,11 @@ has listed the directory, or read the collector's new segment, before that segme
 | The next command removes the segments | Rejected without code. It needs a stored list of files to delete, which a restore in place can combine with an older state that needs them |
 | No wait, and a copy that lacks data fails with `missing` | Rejected: the backup is useless, and its owner finds out at the restore |
 | The collector waits between copying and removing, for 3 s plus the time that the store takes at 20 MiB/s | The second fix. A slower copy still lacked data, and so did any copy on a disk without room for all of the collector's copies |
-| **The collector removes the segments only after the next write, and otherwise leaves them to the next collection** | Kept |
-
-The collector first makes its copies durable. A copy of the clone that starts later finds them. One that started earlier needs the old segments, but is promised only
-while no command writes. The collector therefore waits for a write, or for an explicit `gc`, up to a minute. If none comes, it leaves the segments and makes a collection due, which the
-next write to the store starts. A file names them, but only to make that collection mark the copies instead. It removes what it finds dead, so a stale file is harmless, unlike the list of the second option.
-
-That collection copies nothing, or else a clone that is written every few minutes would collect after each write.
-
-## Cost
-
-An idle clone holds both copies of the rewritten records until a write that does not fit in its state file, or `gc`, and the store is then marked a second time. On a disk with little space, the copies of one
-batch take about half of it, or one segment's live records if those are more. A shared store is not covered: run `gc` before copying it.
+| The collector removes the segments only after the next write, and otherwise leaves them to the next collection | The third fix. It took a [restore](collector-removes-restored-segments.md) for a write, and dead segments still vanished under a copy |
+| **The next write removes the segments, if nothing was restored** | [Kept](../../decisions/background-collection-only-adds.md). It is the second option with the evidence that this lacked |
 
 ## Tests
 
-`copy_that_starts_when_a_write_exits_is_whole_although_the_write_started_a_collection` in `crates/cli/tests/cli/maintenance.rs` replaces the test
-that required the segments to be gone when the command exits. The script above is unchanged.
-`clone/listed_copy_beside_automatic_gc_lacks_data` and `copy_that_outlasts_the_automatic_collection_is_whole` read the files only after the collector has exited.
+`copy_that_starts_when_a_write_exits_is_whole_however_long_it_takes` in `crates/cli/tests/cli/maintenance.rs` lists the files when a write exits, and requires every one
+of them after the collector has exited. For a time that test had waited only 300 ms and let files vanish. `clone/slow_copy_beside_automatic_gc_lacks_data`,
+`clone/listed_copy_beside_automatic_gc_lacks_data` and the script above show the same with `tar`.

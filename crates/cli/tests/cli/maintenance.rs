@@ -25,69 +25,74 @@ fn writes_start_a_collection_that_outlives_them() {
     assert_eq!(clone.query_cell("SELECT length(data) FROM t WHERE id = 1"), ROW_SIZE);
 }
 
-#[test]
-fn copy_that_starts_when_a_write_exits_is_whole_although_the_write_started_a_collection() {
-    let sandbox = Sandbox::new();
-    let clone = sandbox.init_clone("db", "CREATE TABLE t (id INTEGER PRIMARY KEY, data BLOB)");
+/// Waits until no collection of the clone `db` is running or about to start. Returns whether one has left
+/// segments to the next write.
+fn wait_for_collector(sandbox: &Sandbox) -> bool {
     let directory = sandbox.get_directory().join("db/.anabranch/store");
-    let open_store = || DiskStore::open(Arc::new(OsFileSystem), &directory).unwrap();
-    let mut collection_count = 0;
-    for index in 0..12 {
-        clone.run_json(&["sql", "REPLACE INTO t VALUES (1, randomblob(1000000))"]);
-        // The copy lists the files at once, and reads them after the collector has done its work.
-        sandbox.run_shell("cd db && find . > ../files");
-        let store = open_store();
-        if store.should_collect_garbage().unwrap() || store.is_collecting_garbage().unwrap() {
-            collection_count += 1;
-            wait_until("the collection has started", || {
-                !open_store().should_collect_garbage().unwrap()
-            });
-            std::thread::sleep(std::time::Duration::from_millis(300));
-        }
-        sandbox.run_shell(&format!(
-            "mkdir copy{index} && tar -C db -cf - --no-recursion --ignore-failed-read -T files \
-             | tar -C copy{index} -xf -"
-        ));
-        let report = sandbox.get_clone(&format!("copy{index}")).run_json(&["verify"]);
-        assert_eq!(report["row_count"], 1);
-    }
-    assert!(collection_count > 0, "each write has waited for its collection");
-    wait_until("the collections have freed the space", || {
-        let store = open_store();
-        !store.is_collecting_garbage().unwrap() && store.get_usage().unwrap().total_bytes < 10 << 20
+    let store = DiskStore::open(Arc::new(OsFileSystem), &directory).unwrap();
+    wait_until("no collection is due or running", || {
+        (store.has_deferred_removal().unwrap() || !store.should_collect_garbage().unwrap())
+            && !store.is_collecting_garbage().unwrap()
     });
+    store.has_deferred_removal().unwrap()
+}
+
+fn measure_segments(sandbox: &Sandbox) -> u64 {
+    let directory = sandbox.get_directory().join("db/.anabranch/store");
+    DiskStore::open(Arc::new(OsFileSystem), &directory).unwrap().get_usage().unwrap().total_bytes
 }
 
 #[test]
-fn copy_that_outlasts_the_automatic_collection_is_whole() {
+fn copy_that_starts_when_a_write_exits_is_whole_however_long_it_takes() {
     let sandbox = Sandbox::new();
     let clone = sandbox.init_clone("db", "CREATE TABLE t (id INTEGER PRIMARY KEY, data BLOB)");
-    let directory = sandbox.get_directory().join("db/.anabranch/store");
-    let open_store = || DiskStore::open(Arc::new(OsFileSystem), &directory).unwrap();
-    let get_size = || open_store().get_usage().unwrap().total_bytes;
     clone.run_json(&["sql", "INSERT INTO t VALUES (2, randomblob(100000))"]);
-    let has_deferred = (0..40).any(|_| {
+    let (mut removal_count, mut size_before_removal) = (0, None);
+    for index in 0..20 {
         clone.run_json(&["sql", "REPLACE INTO t VALUES (1, randomblob(1000000))"]);
         // The copy lists the files at once, and reads them after the collector has exited.
         sandbox.run_shell("cd db && find . > ../files");
-        let store = open_store();
-        wait_until("any collector has exited", || {
-            (store.find_deferral_tag().is_some() || !store.should_collect_garbage().unwrap())
-                && !store.is_collecting_garbage().unwrap()
+        if let Some(size) = size_before_removal.take() {
+            assert!(measure_segments(&sandbox) < size, "the write has freed no space");
+            removal_count += 1;
+        }
+        if wait_for_collector(&sandbox) {
+            size_before_removal = Some(measure_segments(&sandbox));
+            // This is the collector that a fetch daemon starts.
+            clone.run_json(&["gc", "--auto", "--detached"]);
+        }
+        let output = sandbox.run_shell(&format!(
+            "mkdir copy{index} && tar -C db -cf copy.tar --no-recursion -T files \
+             && tar -C copy{index} -xf copy.tar"
+        ));
+        assert!(output.status.success(), "a listed file has vanished: {output:?}");
+        let copy = sandbox.get_clone(&format!("copy{index}"));
+        // The copy's first write must not remove what the original's collector has listed.
+        copy.run_json(&["sql", "INSERT INTO t VALUES (3, x'00')"]);
+        assert_eq!(copy.run_json(&["verify"])["row_count"], 3);
+    }
+    assert!(removal_count > 0, "no collection has left segments");
+}
+
+#[test]
+fn write_after_a_restore_removes_nothing_that_the_last_collection_has_found_dead() {
+    let restores = ["cp -a backup/. db/", "cp backup/.anabranch/state db/.anabranch/state"];
+    for restore in restores {
+        let sandbox = Sandbox::new();
+        let clone = sandbox.init_clone("db", "CREATE TABLE t (id INTEGER PRIMARY KEY, data BLOB)");
+        clone.run_json(&["sql", "INSERT INTO t VALUES (2, randomblob(900000))"]);
+        sandbox.run_shell("cp -a db backup");
+        let has_deferred = (0..40).any(|_| {
+            clone
+                .run_json(&["sql", "DELETE FROM t; INSERT INTO t VALUES (1, randomblob(1000000))"]);
+            wait_for_collector(&sandbox)
         });
-        store.find_deferral_tag().is_some()
-    });
-    assert!(has_deferred, "no collection has copied a segment");
-    let size = get_size();
-    // This is the collector that a fetch daemon starts.
-    clone.run_json(&["gc", "--auto", "--detached"]);
-    sandbox.run_shell(
-        "mkdir copy && tar -C db -cf - --no-recursion --ignore-failed-read -T files | tar -C copy -xf -",
-    );
-    assert_eq!(sandbox.get_clone("copy").run_json(&["verify"])["row_count"], 2);
-    assert_eq!(get_size(), size);
-    clone.run_json(&["sql", "REPLACE INTO t VALUES (1, randomblob(100000))"]);
-    wait_until("the next write has freed the space", || get_size() < size);
+        assert!(has_deferred, "no collection has left segments");
+        sandbox.run_shell(restore);
+        clone.run_json(&["sql", "INSERT INTO t VALUES (3, x'00')"]);
+        assert_eq!(clone.query_cell("SELECT sum(length(data)) FROM t"), 900_001, "{restore}");
+        assert_eq!(clone.run_json(&["verify"])["row_count"], 2);
+    }
 }
 
 #[test]

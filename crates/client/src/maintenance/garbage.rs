@@ -1,14 +1,14 @@
 //! Removes the chunks that no clone needs. Writers start it when it is due; it blocks no read or write.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_mirror::{RunCache, compact_mirrors, remove_mirrors, remove_superseded_mirrors};
 use anabranch_store::{ChunkStore, GcOptions, Pin};
 
 use crate::storage::{
-    CloneStorage, MissingChunkPolicy, PIN_ID, Stores, find_oldest_version, require_own_files,
-    require_shareable_store, require_sole_owner, try_register_clone,
+    CloneStorage, MissingChunkPolicy, PIN_ID, Stores, encode_deferral_tag, find_oldest_version,
+    require_own_files, require_shareable_store, require_sole_owner, try_register_clone,
 };
 use crate::{Error, Result};
 
@@ -16,12 +16,6 @@ use crate::{Error, Result};
 const AUTOMATIC_BYTES_PER_SECOND: u64 = 90 << 20;
 /// How long an automatic collection waits for commands and fetch daemons to close removed segments.
 const AUTOMATIC_READER_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a collection waits for the write that lets it remove segments. The next collection has to
-/// mark the store again, so the wait grows with the store: by a second for each of this many bytes.
-const BYTES_PER_WAIT_SECOND: u64 = 20 << 20;
-const MIN_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_WRITE_TIMEOUT: Duration = Duration::from_secs(60);
-const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a garbage collection did, or would do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,52 +35,38 @@ pub(crate) fn collect_garbage(storage: &CloneStorage, is_dry_run: bool) -> Resul
         collector_timeout: storage.get_options().lock_timeout,
         ..GcOptions::default()
     };
-    collect_stores(storage, options, false)
+    collect_stores(storage, options, Trigger::Request)
+}
+
+/// Why a collection runs.
+#[derive(Clone, Copy, PartialEq)]
+enum Trigger {
+    Request,
+    Growth,
+    /// Like `Growth`, in a process that outlives its command. The user may then be copying or restoring the
+    /// clone, so no segment of its own store is removed and no reference there gets new chunks.
+    GrowthAfterExit,
 }
 
 /// Implements [`crate::Repository::collect_due_garbage`].
 pub(crate) fn collect_due_garbage(
     storage: &CloneStorage,
-    waits_for_copies: bool,
+    is_detached: bool,
 ) -> Result<GarbageReport> {
-    let wait = |live_bytes| wait_for_write(storage, live_bytes);
     let max_bytes_per_second = Some(AUTOMATIC_BYTES_PER_SECOND);
     let options = GcOptions {
         max_bytes_per_second,
         reader_timeout: AUTOMATIC_READER_TIMEOUT,
-        defer_removal: waits_for_copies.then_some(&wait),
         ..GcOptions::default()
     };
-    collect_stores(storage, options, true)
-}
-
-/// Waits for a write to the clone, and returns its generation if there is none. A copy of the clone that has
-/// missed the collector's new segments needs the old ones, however slow it is, but is valid only while no
-/// command writes.
-fn wait_for_write(storage: &CloneStorage, live_bytes: u64) -> Option<u64> {
-    let timeout = MIN_WRITE_TIMEOUT + Duration::from_secs(live_bytes / BYTES_PER_WAIT_SECOND);
-    let (start_time, stores) = (Instant::now(), storage.get_stores());
-    let (store, generation) = (stores.get_own_store(), read_generation(storage)?);
-    while read_generation(storage) == Some(generation)
-        && !store.is_stale().unwrap_or(true)
-        && !store.is_collection_awaited().unwrap_or(true)
-    {
-        if start_time.elapsed() >= timeout.min(MAX_WRITE_TIMEOUT) {
-            return Some(generation);
-        }
-        std::thread::sleep(WRITE_POLL_INTERVAL);
-    }
-    None
-}
-
-fn read_generation(storage: &CloneStorage) -> Option<u64> {
-    storage.read_state().ok().map(|state| state.ancestry.generation)
+    let trigger = if is_detached { Trigger::GrowthAfterExit } else { Trigger::Growth };
+    collect_stores(storage, options, trigger)
 }
 
 fn collect_stores(
     storage: &CloneStorage,
     options: GcOptions,
-    is_automatic: bool,
+    trigger: Trigger,
 ) -> Result<GarbageReport> {
     // An earlier release may have created this clone on a store that cannot be shared.
     let directory = storage.get_stores().shared.directory().to_owned();
@@ -100,23 +80,27 @@ fn collect_stores(
     if !options.dry_run {
         let stores = stores.reopen(storage.get_options())?;
         release_unused_caches(&stores, lease_timeout)?;
-        match compact_mirrors(&stores.mirror_store) {
-            // The collection may free the space that the next compaction needs.
-            Err(error) if error.get_code() == ErrorCode::DiskFull => {}
-            result => result?,
+        if trigger != Trigger::GrowthAfterExit || stores.private.is_some() {
+            match compact_mirrors(&stores.mirror_store) {
+                // The collection may free the space that the next compaction needs.
+                Err(error) if error.get_code() == ErrorCode::DiskFull => {}
+                result => result?,
+            }
         }
     }
+    let tag = match trigger {
+        Trigger::GrowthAfterExit => Some(encode_deferral_tag(&storage.read_state()?)),
+        _ => None,
+    };
     let read_roots = || storage.get_state_file().read_roots();
     let mut report = GarbageReport::default();
     // The store inside the clone is the first.
     for (index, store) in stores.list_stores().enumerate() {
+        let deferral_tag = tag.as_deref().filter(|_| index == 0);
         // A fetch daemon can start a collection without any write to this clone.
-        let awaits_write = || {
-            options.defer_removal.is_some()
-                && index == 0
-                && store.find_deferral_tag().is_some_and(|it| Some(it) == read_generation(storage))
-        };
-        if is_automatic && (!store.reopen()?.should_collect_garbage()? || awaits_write()) {
+        if trigger != Trigger::Request && !store.reopen()?.should_collect_garbage()?
+            || deferral_tag.is_some() && store.has_deferred_removal()?
+        {
             continue;
         }
         let is_private = !std::ptr::eq(store, &*stores.shared);
@@ -125,7 +109,7 @@ fn collect_stores(
             extra_roots: Some(&read_roots),
             lower_layer,
             lease_timeout,
-            defer_removal: options.defer_removal.filter(|_| index == 0),
+            deferral_tag,
             ..options
         };
         let collected = store.collect_garbage(&options)?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
-use anabranch_mirror::{RunCache, remove_mirrors};
+use anabranch_mirror::{RunCache, discard_mirrors};
 use anabranch_store::{ChunkHash, ChunkStore};
 use anabranch_table::SchemaVersion;
 
@@ -21,6 +21,9 @@ use crate::storage::{
     is_data_loss, register_complete_clone,
 };
 use crate::{Error, Result, VerifyReport};
+
+/// How often a repair starts again because another process has published a damaged mirror.
+const MAX_RETRY_COUNT: u32 = 3;
 
 /// Implements [`crate::Repository::repair`].
 pub(crate) fn repair_clone(
@@ -35,10 +38,27 @@ pub(crate) fn repair_clone(
     let result = match verify() {
         Err(error) if is_data_loss(error.get_code()) => {
             remove_caches(&lock.stores)?;
-            let failure = rebuild_branches(storage, connections, &lock)?;
-            match (verify(), failure) {
-                (Err(error), Some(failure)) if is_data_loss(error.get_code()) => Err(failure),
-                (report, _) => Ok(VerifyReport { is_repaired: true, ..report? }),
+            let head = lock.load_state()?.branch.head;
+            if let Ok(head) = lock.stores.get_nodes().get_object(&head) {
+                lock.stores.mirror_store.warn_of_wrong_rows(&head);
+            }
+            let mut retry_count = 0;
+            loop {
+                let attempt =
+                    rebuild_branches(storage, connections, &lock).map(|it| (it, verify()));
+                // All references were removed, so a damaged one is the work of another writer.
+                if !matches!(attempt, Ok((_, Ok(_))))
+                    && retry_count < MAX_RETRY_COUNT
+                    && !lock.stores.shared.verify(&[], None)?.is_intact()
+                {
+                    retry_count += 1;
+                    remove_caches(&lock.stores)?;
+                    continue;
+                }
+                break match attempt? {
+                    (Some(failure), Err(error)) if is_data_loss(error.get_code()) => Err(failure),
+                    (_, report) => Ok(VerifyReport { is_repaired: true, ..report? }),
+                };
             }
         }
         result => Ok(result?),
@@ -72,7 +92,7 @@ fn replace_damaged_copies(stores: &Stores, state: &CloneState) -> Result<()> {
 
 /// Removes the shared store's mirrors and migration results.
 fn remove_caches(stores: &Stores) -> Result<()> {
-    remove_mirrors(&stores.mirror_store, |_| true)?;
+    discard_mirrors(&stores.mirror_store)?;
     Ok(RunCache::release_through(&stores.mirror_store, SchemaVersion(u32::MAX))?)
 }
 

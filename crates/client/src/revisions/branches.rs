@@ -225,7 +225,8 @@ impl Workspace {
         let state =
             branches.0.remove(name).ok_or_else(|| self.create_unknown_branch_error(name))?;
         let head: Branch = self.stores.get_nodes().get_object(&state.head)?;
-        if state.head != self.state.branch.head {
+        // A tail and its compaction give one commit several objects.
+        if head.get_tip() != self.get_head().get_tip() || head.get_version() != self.get_version() {
             self.require_clean(&format!("a switch to {name:?}, which is at another commit,"))?;
         }
         prepare_local_tables(self, connections, &head, &state)?;

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anabranch_base::{Record, decode};
+use anabranch_base::{Record, decode, encode};
+use anabranch_protocol::CloneId;
 use anabranch_table::SchemaVersion;
 
 use super::registration::get_leased_version;
-use super::{CloneState, CloneStorage, Stores};
+use super::{CloneLock, CloneState, CloneStorage, Stores};
 use crate::{GarbageCollector, Result};
 
 pub(super) struct CollectionScheduler {
@@ -24,6 +25,13 @@ impl CollectionScheduler {
     /// A failure here only postpones the collection, so it is not an error of the write that has
     /// already succeeded.
     pub fn start_if_due(&self, storage: &CloneStorage, stores: &Stores) {
+        // A fetch grows the store without saving a state.
+        if stores.get_own_store().has_deferred_removal().unwrap_or(false)
+            && let Ok(Some(lock)) = CloneLock::try_acquire(storage, Duration::ZERO)
+            && let Ok(state) = lock.load_state()
+        {
+            remove_collected_segments(&lock, &state);
+        }
         let is_due = || stores.take_due_maintenance();
         match &self.collector {
             GarbageCollector::External(start) if is_due() => start(storage.get_directory()),
@@ -41,6 +49,24 @@ impl CollectionScheduler {
             _ => {}
         }
     }
+}
+
+/// Returns what [`remove_collected_segments`] must know of the `state` before a collection.
+pub(crate) fn encode_deferral_tag(state: &CloneState) -> Vec<u8> {
+    encode(&(state.id, state.ancestry.generation))
+}
+
+/// Removes the segments that a background collection has left in the clone's own store, if the saved `state`
+/// descends from the one that it marked. A restored state is older, or has a new ID. After a failure they stay.
+pub(super) fn remove_collected_segments(lock: &CloneLock, state: &CloneState) {
+    let is_descendant = |tag: &[u8]| {
+        decode::<(CloneId, u64)>("deferral tag", tag).is_ok_and(|(id, generation)| {
+            id == state.id
+                && generation <= state.ancestry.generation
+                && state.location.matches(&lock.fingerprints.clone)
+        })
+    };
+    lock.stores.get_own_store().remove_deferred_segments(is_descendant).ok();
 }
 
 /// Makes a collection due if no clone of the store is still on `version`. The live size then

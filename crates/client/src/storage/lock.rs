@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::cache::{Fingerprints, load_state};
 use super::identity::require_own_files;
+use super::pin_check::find_unpinned_chunk;
 use super::push_mark::decode_state;
 use super::registration::get_leased_version;
 use super::{CloneState, CloneStorage, Stores};
@@ -185,6 +186,9 @@ impl CloneLock {
                     ),
                 }
             })?;
+        if let Some(report_chunk) = &self.storage.get_options().unpinned_chunk_callback {
+            find_unpinned_chunk(stores, state, &written).into_iter().for_each(&**report_chunk);
+        }
         // A state without inline chunks may have spilled them.
         let has_grown = lease != old_lease || written.inline_chunks.get_length() == 0;
         self.has_grown_stores.fetch_or(has_grown, Ordering::Relaxed);

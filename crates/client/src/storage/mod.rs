@@ -12,6 +12,7 @@ mod identity;
 mod inherited_changes;
 mod lazy;
 mod lock;
+mod pin_check;
 mod push_mark;
 mod push_progress;
 mod registration;
@@ -26,7 +27,7 @@ mod workspace;
 
 pub(crate) use cache::{StateCache, load_state};
 pub(crate) use clone_storage::{CloneStorage, METADATA_DIRECTORY, Maintenance, StateReader};
-pub(crate) use collection::find_oldest_version;
+pub(crate) use collection::{encode_deferral_tag, find_oldest_version};
 pub(crate) use delivery::{DeliveryState, MAX_UNREPORTED_COUNT, PushTicket};
 pub(crate) use identity::{Fingerprint, Location, require_own_files};
 pub(crate) use inherited_changes::are_inherited_edits_included;

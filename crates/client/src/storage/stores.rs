@@ -63,7 +63,11 @@ impl Stores {
     /// Opens a shared store without any of its clones.
     pub fn open_shared(options: &Options, directory: &Path) -> Result<Self> {
         let shared = DiskStore::open(Arc::clone(&options.file_system), directory)?;
-        Ok(Self::new(options, Arc::new(shared), None, None))
+        let mut stores = Self::new(options, Arc::new(shared), None, None);
+        // This store is outside any clone, so every collector may compact it.
+        let has_collector = !matches!(options.garbage_collector, GarbageCollector::Manual);
+        stores.mirror_store.compaction_request = has_collector.then(Arc::default);
+        Ok(stores)
     }
 
     /// Returns whether a collection or a compaction is due, which the caller must then start.
@@ -77,7 +81,10 @@ impl Stores {
     pub fn reopen(&self, options: &Options) -> Result<Self> {
         let private = self.private.as_ref().map(|private| private.reopen()).transpose()?;
         let (shared, source) = (Arc::new(self.shared.reopen()?), self.get_lazy_source().cloned());
-        Ok(Self::new(options, shared, private.map(Arc::new), source))
+        let mut stores = Self::new(options, shared, private.map(Arc::new), source);
+        let request = self.mirror_store.compaction_request.as_ref();
+        stores.mirror_store.compaction_request = request.map(|_| Arc::default());
+        Ok(stores)
     }
 
     /// Returns these stores as those of a lazy clone with `lazy_source`, or else of a full one.
@@ -129,6 +136,7 @@ impl Stores {
         if let Some(callback) = options.progress.clone() {
             context = context.with_progress(move |progress| callback(&progress.into()));
         }
+        let is_own_store = private.is_none();
         Self::assemble(
             MirrorStore {
                 chunks: shared,
@@ -138,6 +146,8 @@ impl Stores {
                 tail_policy: options.tail_policy,
                 compaction_request: match options.garbage_collector {
                     GarbageCollector::Manual => None,
+                    // A copy of the clone could get the new reference without its chunks.
+                    GarbageCollector::External(_) if is_own_store => None,
                     _ => Some(Arc::default()),
                 },
                 progress: options.progress.clone(),

@@ -8,7 +8,7 @@ use anabranch_base::ErrorCode;
 use anabranch_store::{StoreError, WriteGuard};
 use anabranch_table::SchemaVersion;
 
-use super::collection::release_version;
+use super::collection::{release_version, remove_collected_segments};
 use super::push_mark::encode_annotation;
 use super::{
     CloneLock, CloneState, CloneStorage, MissingChunkPolicy, Stores, Workspace, register_clone,
@@ -35,6 +35,9 @@ fn save_state(
     old_state: &CloneState,
     state: &mut CloneState,
 ) -> Result<()> {
+    if state != old_state {
+        remove_collected_segments(lock, old_state);
+    }
     match lock.write_state(stores, old_state, state) {
         Err(StoreError::InDoubt(cause)) => return Err(Error::from(*cause).into_in_doubt()),
         result => result?,

@@ -137,7 +137,7 @@ pub(super) fn make_round_trip(
     let mut prepared = None;
     if let Some(target) = target {
         let mirrors = remote.open_mirrors(stores)?;
-        target.head.iter().for_each(|head| mirrors.warn_of_wrong_rows(head));
+        target.head.iter().for_each(|head| stores.mirror_store.warn_of_wrong_rows(head));
         prepared = mirrors.prepare_pull(target.range)?.map(|pull| (target, mirrors, pull));
     }
     let reply = loop {

@@ -219,6 +219,9 @@ impl Remote {
             garbage_collector: GarbageCollector::Manual,
             tail_policy: TailPolicy { assumes_daemon: self.keeps_tails, ..TailPolicy::default() },
             warnings: Some(std::sync::Arc::new(|warning| panic!("unexpected warning: {warning}"))),
+            unpinned_chunk_callback: Some(std::sync::Arc::new(|hash| {
+                panic!("the saved state needs the chunk {hash}, which no pin reaches")
+            })),
             ..Options::default()
         }
     }

@@ -330,20 +330,17 @@ fn collection_keeps_unrelated_files_among_pins_and_leases() {
 }
 
 #[test]
-fn deferred_segments_stay_until_the_next_collection_removes_them_without_copying() {
+fn deferred_segments_stay_until_a_later_call_removes_them() {
     let process = SimulatedFileSystem::new(0);
     let store = create_store(&process);
-    let [root, _garbage] = [0..40, 40..200].map(|it| put_tree(&store, create_leaves(it, 200_000)));
+    let [root, garbage] = [0..40, 40..200].map(|it| put_tree(&store, create_leaves(it, 200_000)));
     store.write_reference("head", &root).unwrap();
     let old_segments = list_segments(&process);
-    let options = GcOptions { defer_removal: Some(&|_| Some(7)), ..GcOptions::inline() };
+    let options = GcOptions { deferral_tag: Some(b"tag"), ..GcOptions::inline() };
 
     let first = store.collect_garbage(&options).unwrap();
-    assert!(first.copied_bytes > 0, "{first:?}");
-    assert_eq!(
-        (store.find_deferral_tag(), store.should_collect_garbage().unwrap()),
-        (Some(7), true)
-    );
+    assert!(first.copied_bytes > 0 && first.removed_bytes == 0, "{first:?}");
+    assert!(store.has_deferred_removal().unwrap());
     // A slow copy has only the segments that it listed before the collection.
     let copy = process.copy_disk(1);
     for (path, _) in
@@ -353,8 +350,24 @@ fn deferred_segments_stay_until_the_next_collection_removes_them_without_copying
     }
     assert_eq!(read_leaves(&open_store(&copy), &root).unwrap().len(), 40);
 
-    let second = store.collect_garbage(&options).unwrap();
-    assert_eq!((second.copied_bytes, store.find_deferral_tag()), (0, None));
-    assert!(second.bytes_after < first.bytes_before / 2, "{second:?}");
+    // The copy lacks the new segments, so the list does not hold for it.
+    open_store(&copy).remove_deferred_segments(|_| true).unwrap();
+    assert_eq!(read_leaves(&open_store(&copy), &root).unwrap().len(), 40);
+
+    // A tag that is refused removes nothing, and the next collection need not copy again.
+    let segments = list_segments(&process);
+    store.remove_deferred_segments(|_| false).unwrap();
+    assert_eq!(list_segments(&process), segments);
+    assert!(store.should_collect_garbage().unwrap());
+    assert_eq!(store.collect_garbage(&options).unwrap().copied_bytes, 0);
+    assert_eq!(list_segments(&process), segments);
+
+    // A writer that relies on a dead chunk after the collection gets a copy of it.
+    assert!(store.contains_chunk(&garbage).unwrap());
+    store.sync().unwrap();
+    store.remove_deferred_segments(|tag| tag == b"tag").unwrap();
+    open_store(&process).get_chunk(&garbage).unwrap();
+    assert!(!store.has_deferred_removal().unwrap() && !store.should_collect_garbage().unwrap());
+    assert!(store.get_usage().unwrap().total_bytes < first.bytes_before / 2);
     assert_eq!(read_leaves(&open_store(&process), &root).unwrap().len(), 40);
 }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # An archive of a clone that starts after its last command has exited is whole, also if its writer is slow.
-# Cause: the automatic collector removes the old segments after a timeout, and `tar` has listed the directory before the new ones existed.
 . "$(dirname "$0")/../common.sh"
 require_programs strace tar
 create_local_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v BLOB); CREATE LOCAL TABLE cache (v BLOB)" "INSERT INTO t VALUES (1, randomblob(100000))"

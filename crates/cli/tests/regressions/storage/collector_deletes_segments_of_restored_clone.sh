@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A clone that is restored in place after its last command has exited has the rows of the backup.
-# Cause: the automatic collector waits up to a minute before it removes segments. The restored state ends that wait, and the
-# collector then removes the restored files by name, because the control file still has its inode.
 . "$(dirname "$0")/../common.sh"
 require_programs pgrep
 create_local_database "CREATE TABLE t (id INTEGER PRIMARY KEY); CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY, body BLOB)" ""

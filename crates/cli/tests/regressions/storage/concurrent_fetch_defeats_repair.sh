@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # `verify --repair` restores a damaged shared store, also while the fetch daemon or another clone applies new entries.
-# Cause: the repair removes the mirrors without excluding their writers. One that has read the damaged mirror publishes its
-# successor, and the repair takes that for complete, downloads nothing and calls the loss permanent.
 . "$(dirname "$0")/../common.sh"
 require_programs strace
 create_marker_database publisher

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Uncommitted changes can be committed and pushed after a pull and a garbage collection, at the latest after `verify --repair`.
-# Cause: a large change that undoes the tail of a table has the mirror's canonical tree as its result. The pull adopts that tree and
-# drops the mirror's pin. No later state has the tree, so a repair cannot download it.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE files (id INTEGER PRIMARY KEY, body BLOB); CREATE TABLE notes (id INTEGER PRIMARY KEY)" "INSERT INTO files VALUES (1, x'00')" publisher
 # CONTROL=1 runs no daemon, so the pull leaves no tail.

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A large uncommitted change stays readable after a pull and a garbage collection.
-# Cause: the pull adopts the tree of the change, which shares leaves with the former mirror, and drops that mirror's pin. The new
-# mirror lacks such a leaf if a row was changed before its last compaction and changed back in its tail.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT, state TEXT)" \
   "$(render_series 13000) INSERT INTO issues SELECT i, NULL, 'open' FROM series" publisher

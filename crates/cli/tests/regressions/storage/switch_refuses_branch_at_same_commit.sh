@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # `switch` keeps uncommitted changes if the other branch is at the same commit, also beside a fetch daemon.
-# Cause: `switch` compares the hashes of the two branch objects. Private entries, a tail and its compaction give one commit three of them.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" "INSERT INTO t VALUES (1, 'a')" publisher
 [ -z "${CONTROL:-}" ] || export ANABRANCH_DAEMON=off

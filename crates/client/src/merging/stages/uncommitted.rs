@@ -63,6 +63,10 @@ pub(super) fn merge_uncommitted(merger: &StageMerger, new: &mut Workspace) -> Re
     let stage = create_stage(2, &clean, new.list_parents(), &commits, old.get_clean_branch());
     match merger.merge_stage(&stage)? {
         Ok(result) => {
+            // The merge can adopt the trees of a bulk write, which share chunks with the former mirror.
+            if !commit.list_trees().is_empty() {
+                new.add_pins(old.state.branch.pins.iter().copied())?;
+            }
             new.set_synced_rows(&old.get_history().get_head(&result.branch)?)?;
             // A resolution that writes the remote's value changes no row, but is still a write.
             if !merger.drafts[2].is_empty()

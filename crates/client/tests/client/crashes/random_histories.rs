@@ -280,7 +280,7 @@ impl<'a> History<'a> {
         match operation {
             _ if !self.host.remote.shares_store => {}
             Operation::DeleteStoreAndRepair => CLONES.iter().for_each(|name| self.check_pins(name)),
-            Operation::Write | Operation::WriteAndCommit | Operation::CollectGarbage => {}
+            Operation::CollectGarbage => {}
             _ => self.check_pins(CLONES[index]),
         }
     }

@@ -196,7 +196,7 @@ fn pull_compacts_a_tail_that_is_too_long_or_too_old() {
 
 #[test]
 fn pull_without_a_daemon_leaves_a_tail_only_to_a_compaction_that_it_starts() {
-    let remote = Remote { keeps_tails: false, ..Remote::start_tracker() };
+    let remote = Remote { keeps_tails: false, ..start_remote(true) };
     let host = create_host(&remote);
     host.create_clone(VICTIM).unwrap();
     let pull_commits = |commit_count: u32, has_collector: bool| {
@@ -216,6 +216,42 @@ fn pull_without_a_daemon_leaves_a_tail_only_to_a_compaction_that_it_starts() {
     // That compaction has not run, so each pull requests it again or does it itself.
     assert_eq!([pull_commits(0, true), pull_commits(40, false)], [(1, 1), (0, 0)]);
     assert_eq!(host.open_clone(VICTIM).unwrap().query("SELECT view_count FROM issues"), "122, 122");
+}
+
+#[test]
+fn pull_leaves_no_tail_in_the_own_store_of_a_clone_to_another_process() {
+    let remote = Remote { keeps_tails: false, ..start_remote(false) };
+    let host = create_host(&remote);
+    host.create_clone(VICTIM).unwrap();
+    (0..40).for_each(|_| push_from_neighbor(&host, INCREMENT));
+    let garbage_collector = GarbageCollector::External(Arc::new(|_| panic!("a process starts")));
+    open_victim(&host, Options { garbage_collector, ..host.get_options() }).try_pull().unwrap();
+    assert_eq!(count_deltas(&host), 0);
+}
+
+#[test]
+fn uncommitted_bulk_change_keeps_the_chunks_of_the_former_mirror() {
+    let remote = start_remote(true);
+    let [writer, clone] = ["writer", "clone"].map(|name| remote.create_clone(name));
+    let push_sql = |sql: &str| {
+        writer.commit_sql(sql);
+        writer.sync();
+        clone.fetch(None).unwrap();
+    };
+    push_sql(&format_event_insert(15_000));
+    clone.collect_garbage(false).unwrap();
+    clone.sync();
+    clone.run_sql("UPDATE events SET kind = 'archived' WHERE id > 'n11'");
+    let expected_root = clone.get_root();
+    // The compacted trees lose the leaf of this row, and the tail restores the row.
+    push_sql("UPDATE events SET issue_id = 'b' WHERE id = 'e1'");
+    clone.collect_garbage(false).unwrap();
+    push_sql("UPDATE events SET issue_id = 'a' WHERE id = 'e1'");
+    clone.try_pull().unwrap();
+    writer.sync();
+    clone.collect_garbage(false).unwrap();
+    let clone = remote.open_clone("clone", remote.get_options());
+    assert_eq!(clone.verify().unwrap().root_hash, expected_root);
 }
 
 #[test]
@@ -304,17 +340,59 @@ fn wrong_delta_is_reported_and_replaced_by_the_rows_of_the_remote() {
     }
 }
 
+/// Opens a clone, and returns it with the number of its warnings of wrong rows.
+fn open_with_warning_count(host: &Host, directory: &str) -> (TestClone, Arc<Mutex<usize>>) {
+    let count = Arc::new(Mutex::new(0));
+    let counter = Arc::clone(&count);
+    let count_warning = move |warning: &Warning| {
+        assert!(matches!(warning, Warning::WrongRows(_)), "{warning}");
+        *counter.lock().unwrap() += 1;
+    };
+    let options = Options { warnings: Some(Arc::new(count_warning)), ..host.get_options() };
+    (host.remote.wrap(Repository::open(Path::new(directory), options).unwrap()), count)
+}
+
+/// Creates clones in `directories` that have pulled a wrong tail and committed on it.
+fn pull_wrong_tail(host: &Host, directories: &[&str]) {
+    let clones = directories.iter().map(|it| host.create_clone(it).unwrap()).collect_vec();
+    push_from_neighbor(host, "UPDATE issues SET title = 'right title' WHERE id = 'a'");
+    clones[0].fetch(None).unwrap();
+    inject_wrong_delta(host, b"right title", b"wrong title");
+    for clone in clones {
+        clone.try_pull().unwrap();
+        clone.commit_sql(INCREMENT);
+        assert_eq!(clone.query("SELECT title FROM issues WHERE id = 'a'"), "wrong title");
+    }
+}
+
 #[test]
-fn repair_replaces_a_wrong_delta_that_no_compaction_has_found() {
+fn repair_replaces_a_wrong_delta_that_no_compaction_has_found_and_warns_every_reader() {
     let remote = start_remote(true);
     let host = create_host(&remote);
-    let victim = host.create_clone(VICTIM).unwrap();
-    push_from_neighbor(&host, "UPDATE issues SET title = 'right title' WHERE id = 'a'");
-    victim.fetch(None).unwrap();
-    inject_wrong_delta(&host, b"right title", b"wrong title");
-    victim.try_pull().unwrap();
-    victim.commit_sql(INCREMENT);
+    pull_wrong_tail(&host, &[VICTIM, "/other"]);
+    let (victim, warning_count) = open_with_warning_count(&host, VICTIM);
     assert!(victim.repair().unwrap().is_repaired);
+    assert_eq!(victim.query("SELECT title, view_count FROM issues"), "right title|1, |1");
+    assert_eq!(*warning_count.lock().unwrap(), 1);
+
+    let (other, warning_count) = open_with_warning_count(&host, "/other");
+    other.sync();
+    assert_ne!(std::mem::take(&mut *warning_count.lock().unwrap()), 0);
+    assert_eq!(other.query("SELECT title, view_count FROM issues"), "right title|1, |1");
+    other.sync();
+    assert_eq!(*warning_count.lock().unwrap(), 0);
+}
+
+#[test]
+fn new_branch_of_a_wrong_tail_gets_the_warning() {
+    let remote = start_remote(true);
+    let host = create_host(&remote);
+    pull_wrong_tail(&host, &[VICTIM]);
+    let (victim, warning_count) = open_with_warning_count(&host, VICTIM);
+    victim.create_branch("task", None, true).unwrap();
+    assert_fails(host.open_clone(NEIGHBOR).unwrap().collect_due_garbage(), ErrorCode::Corrupt);
+    victim.sync();
+    assert_ne!(*warning_count.lock().unwrap(), 0);
     assert_eq!(victim.query("SELECT title, view_count FROM issues"), "right title|1, |1");
 }
 

@@ -52,14 +52,15 @@ pub fn select_victims<'a>(
 }
 
 impl DiskStore {
-    pub(super) fn compact_segments(
+    /// Returns the victims whose live records are copied, if their removal is deferred.
+    pub(super) fn compact_segments<'a>(
         &self,
         marks: &[SegmentMarks],
-        victims: &[&SegmentMarks],
+        victims: &[&'a SegmentMarks],
         options: &GcOptions<'_>,
         report: &mut GcReport,
         removed: &mut Vec<Arc<Segment>>,
-    ) -> Result<()> {
+    ) -> Result<Vec<&'a SegmentMarks>> {
         self.sync_references()?;
         self.sync_subdirectory(PINS_DIRECTORY)?;
         // The marked copy of a chunk may be unsynced while a victim holds the durable one.
@@ -82,10 +83,10 @@ impl DiskStore {
             synced_bytes: 0,
         };
         let mut copied = Vec::new();
-        // Each batch may have to wait for its removal, so those batches are as large as the disk allows.
+        // A collection that defers the removal has one batch, which is as large as the disk allows.
         let available = self.shared.file_system.get_free_bytes(self.directory());
         let batch_bytes =
-            options.defer_removal.map_or(BATCH_BYTES, |_| available.unwrap_or(u64::MAX) / 2);
+            options.deferral_tag.map_or(BATCH_BYTES, |_| available.unwrap_or(u64::MAX) / 2);
         for (index, victim) in victims.iter().enumerate() {
             // The margin covers the new index and the error of the estimate.
             let required_bytes = victim.live_bytes + victim.live_bytes / 8;
@@ -96,16 +97,15 @@ impl DiskStore {
                 copied.push(*victim);
             }
             let copied_bytes: u64 = copied.iter().map(|victim| victim.live_bytes).sum();
-            if copied_bytes == 0 || copied_bytes >= batch_bytes || index + 1 == victims.len() {
-                copier.writer.sync()?;
-                let names: Vec<_> = copied.iter().map(|victim| victim.segment.name).collect();
-                if copied_bytes > 0
-                    && let Some(tag) = options.defer_removal.and_then(|it| it(report.live_bytes))
-                {
-                    self.write_deferral(tag, &names)?;
+            let is_last = index + 1 == victims.len();
+            if options.deferral_tag.is_some() {
+                if copied_bytes >= batch_bytes.max(1) && !is_last {
                     self.request_garbage_collection()?;
                     break;
                 }
+            } else if copied_bytes == 0 || copied_bytes >= batch_bytes || is_last {
+                copier.writer.sync()?;
+                let names: Vec<_> = copied.iter().map(|victim| victim.segment.name).collect();
                 let inventory_lock = self.remove_from_inventory(&names)?;
                 report.removed_segment_count += copied.len();
                 for victim in copied.drain(..) {
@@ -117,8 +117,11 @@ impl DiskStore {
                 self.free_segments(removed, Duration::ZERO, options)?;
             }
         }
+        if !copied.is_empty() {
+            copier.writer.sync()?;
+        }
         report.copied_bytes = copier.copied_bytes;
-        Ok(())
+        Ok(copied)
     }
 }
 

@@ -53,12 +53,10 @@ impl SegmentMarks {
     }
 }
 
-/// Traces the chunks of `segments` depth-first from `roots`. An earlier collection has `copied` the live
-/// records of some segments.
+/// Traces the chunks of `segments` depth-first from `roots`.
 pub fn mark_reachable(
     segments: &[Arc<Segment>],
     condemned: &[SegmentName],
-    copied: &[SegmentName],
     roots: Vec<ChunkHash>,
     options: &GcOptions<'_>,
 ) -> Result<Vec<SegmentMarks>> {
@@ -83,7 +81,7 @@ pub fn mark_reachable(
     for (index, SegmentMarks { segment, is_unreliable, .. }) in marks.iter().enumerate() {
         order.push((
             is_unreliable.then(|| !condemned.contains(&segment.name)),
-            (copied.contains(&segment.name), segment.name),
+            segment.name,
             index,
         ));
     }

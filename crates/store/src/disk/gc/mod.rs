@@ -35,8 +35,6 @@ const BYTES_PER_NEW_SEGMENT: u64 = 160 << 20;
 
 /// The polled lock of [`DiskStore::run_live_write`].
 const LIVE_WRITE_LOCK: &str = "live-write";
-/// The polled lock of a process that waits for the running collection.
-const WAITER_LOCK: &str = "collector-waiter";
 
 /// The size of the collector's sequential reads. The kernel's readahead would queue megabytes, for
 /// which the reads and syncs of other processes would wait.
@@ -70,10 +68,9 @@ pub struct GcOptions<'a> {
     pub writer_timeout: Duration,
     /// How long to wait for another collection to end.
     pub collector_timeout: Duration,
-    /// Is called with the live bytes before the removal of segments whose live records were copied. If it
-    /// returns a tag, they are left to the next collection, which is due at once. Until then, a program that
-    /// copies the directory finds every chunk. See [`DiskStore::find_deferral_tag`].
-    pub defer_removal: Option<&'a (dyn Fn(u64) -> Option<u64> + Sync)>,
+    /// Leaves the removal of segments to [`DiskStore::remove_deferred_segments`], which receives this value.
+    /// Until then, a program that copies or restores the directory finds every chunk.
+    pub deferral_tag: Option<&'a [u8]>,
     /// Is called after segments have been removed, so that the caller can drop its views of them.
     pub release_views: Option<&'a (dyn Fn() + Sync)>,
     /// How long to wait for other views to close the removed segments, so that none of them has to
@@ -97,7 +94,7 @@ impl Default for GcOptions<'_> {
             lease_timeout: DEFAULT_LEASE_TIMEOUT,
             writer_timeout: Duration::from_secs(120),
             collector_timeout: Duration::ZERO,
-            defer_removal: None,
+            deferral_tag: None,
             release_views: None,
             reader_timeout: Duration::ZERO,
             max_bytes_per_second: None,
@@ -144,6 +141,8 @@ pub struct GcReport {
     pub copied_bytes: u64,
     /// The size of the removed segments.
     pub removed_bytes: u64,
+    /// The size of the segments whose removal was deferred.
+    pub deferred_bytes: u64,
     /// The number of segments removed.
     pub removed_segment_count: usize,
     /// The number of dead pins and ended leases removed.
@@ -229,11 +228,6 @@ impl DiskStore {
         self.lock_collector(timeout).map(drop)
     }
 
-    /// Returns whether a process waits for the running collection, which should then not linger.
-    pub fn is_collection_awaited(&self) -> Result<bool> {
-        self.is_polled_lock_held(WAITER_LOCK)
-    }
-
     /// Makes a collection due, unless the store is tiny. Call it after releasing a large root,
     /// which shrinks the live size without growing the store.
     pub fn request_garbage_collection(&self) -> Result<()> {
@@ -287,6 +281,10 @@ impl DiskStore {
     ) -> Result<(GcReport, Option<RemainingBytes>)> {
         let mut report =
             GcReport { bytes_before: self.get_usage()?.total_bytes, ..GcReport::default() };
+        let fingerprint = self.read_fingerprint()?;
+        if !options.dry_run {
+            self.clear_deferral()?;
+        }
         let (mut condemned, mut locked) = (Vec::new(), Vec::new());
         for segment in self.view.refresh()?.iter() {
             segment.file.disable_readahead();
@@ -300,16 +298,12 @@ impl DiskStore {
         report.removed_pin_count = leases.remove_ended_leases(options.dry_run)?;
         let roots = self.scan_roots(&leases, options)?;
         condemned.retain(|name| name.sequence >= roots.end_sequence);
-        let (segments, copied) = (self.view.refresh()?, self.list_deferred_segments());
-        let marks = mark::mark_reachable(&segments, &condemned, &copied, roots.hashes, options)?;
+        let segments = self.view.refresh()?;
+        let marks = mark::mark_reachable(&segments, &condemned, roots.hashes, options)?;
         drop(segments);
         report.live_bytes = marks.iter().map(|marks| marks.live_bytes).sum();
         report.live_chunk_count = marks.iter().map(|marks| marks.live_count).sum();
-        let mut victims = compact::select_victims(&marks, &condemned, options.is_exhaustive);
-        // Copying again could leave segments behind again, and so make a collection due after every write.
-        if options.defer_removal.is_some() && !copied.is_empty() {
-            victims.retain(|victim| victim.live_count == 0);
-        }
+        let victims = compact::select_victims(&marks, &condemned, options.is_exhaustive);
         if options.dry_run {
             report.copied_bytes = victims.iter().map(|victim| victim.live_bytes).sum();
             report.removed_bytes = victims.iter().map(|victim| victim.total_bytes).sum();
@@ -321,17 +315,19 @@ impl DiskStore {
             return Ok((report, None));
         }
         report.removed_pin_count += self.remove_dead_pins()?;
-        if !copied.is_empty() {
-            self.clear_deferral()?;
-        }
         if !victims.is_empty() {
             leases.sync_removals()?;
-            self.compact_segments(&marks, &victims, options, &mut report, removed)?;
+            let deferred =
+                self.compact_segments(&marks, &victims, options, &mut report, removed)?;
+            if let Some(tag) = options.deferral_tag.filter(|_| !deferred.is_empty()) {
+                report.deferred_bytes = deferred.iter().map(|victim| victim.total_bytes).sum();
+                self.defer_removal(tag, fingerprint, &marks, &deferred)?;
+            }
         }
         report.bytes_after = self.get_usage()?.total_bytes;
         let mut live_bytes = report.live_bytes;
-        let mut kept_bytes =
-            (report.bytes_before + report.copied_bytes).saturating_sub(report.removed_bytes);
+        let mut kept_bytes = (report.bytes_before + report.copied_bytes)
+            .saturating_sub(report.removed_bytes + report.deferred_bytes);
         for marks in &marks {
             if Self::is_segment_in_use(&marks.segment)? {
                 let start = locked.iter().find(|(name, _)| *name == marks.segment.name);
@@ -356,7 +352,6 @@ impl DiskStore {
     }
 
     pub(super) fn lock_collector(&self, timeout: Duration) -> Result<Lock> {
-        let _waiter_lock = (!timeout.is_zero()).then(|| self.try_polled_lock(WAITER_LOCK));
         let lock = self.shared.control.lock(COLLECTOR_LOCK, LockMode::Exclusive, timeout)?;
         lock.ok_or_else(|| {
             StoreError::Busy(format!(

@@ -14,7 +14,7 @@ a later revert of the winner shows. Only the last one was built.
 |---|---|
 | Amend only the heads | The loser's previous value, which the winner's author had discarded |
 | Retract all of the loser's writes, and restore none | A value from before the whole dispute |
-| **Retract all of the loser's writes, and restore the last eight** | The value that its author had, for seven reverts in a row |
+| **Retract all of the loser's writes, and restore the last eight** | The value that its author had. From the eighth revert on, [the revert restores it](../bugs/fixed/revert-skips-unrestored-update.md) |
 
 The retractions need no bound of their own, since the loser has only what its last resolution restored. A write that is not
 restored was already reported as discarded, and is not listed as kept, so nothing returns or vanishes silently. Short histories keep exactly

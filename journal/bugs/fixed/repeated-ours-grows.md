@@ -21,7 +21,7 @@ the conditions. A restored update needs no evaluation if an incoming update of i
 
 ## Cost
 
-Reverting more than eight such updates in a row shows the last value that both sides had, instead of the ninth.
+A revert of the eighth such update [has to restore the ninth](revert-skips-unrestored-update.md).
 
 ## Tests
 

@@ -19,7 +19,7 @@ use crate::{
 
 /// A choice does not restore a discarded update that this many standing ones supersede. Otherwise two
 /// clones that keep overruling each other would each restore all of their earlier updates every time.
-const MAX_RESTORED_CHAIN_LENGTH: usize = 8;
+pub(super) const MAX_RESTORED_CHAIN_LENGTH: usize = 8;
 
 /// The decision on one key or cell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -456,6 +456,22 @@ impl Resolution {
         }
         Ok(())
     }
+}
+
+/// Returns whether `write` is discarded although a choice has kept the updates that build on it, because those
+/// were [`MAX_RESTORED_CHAIN_LENGTH`] or more.
+pub(super) fn is_unrestored(history: &TargetHistory, write: &DecodedWrite) -> bool {
+    let later = || history.list_writes().rev().filter(|it| it.stamp.descends_from(&write.stamp));
+    let amendments =
+        later().filter_map(|it| history.find_amended(it)).flat_map(AmendedWrite::get_amendments);
+    let choices = amendments.filter(|it| it.1 != AmendmentKind::Retract).map(|it| &it.0);
+    !history.is_effective(write, |_| true)
+        && choices.unique_by(|choice| choice.position).any(|choice| {
+            let stands =
+                |write: &DecodedWrite| history.is_effective(write, |it| choice.includes(it));
+            !stands(write)
+                && later().filter(|it| stands(it)).nth(MAX_RESTORED_CHAIN_LENGTH - 1).is_some()
+        })
 }
 
 /// Returns whether only the newest updates in `history`, which is that of `target`, can matter to a merge.

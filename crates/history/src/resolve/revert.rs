@@ -3,6 +3,8 @@
 //! They invert the commit whole, so a bulk write stays a pair of trees. A write that is no longer in
 //! effect is then left out, and one that a later write has overwritten refuses the revert. The merge of
 //! the result finds the writes of other keys and versions that depend on the commit.
+//!
+//! A choice restores only the end of a long series of updates. A revert restores the earlier one that it uncovers.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -10,9 +12,12 @@ use anabranch_table::{Key, RowChange, RowId, SchemaVersion, TableSchema};
 use anabranch_tree::{Edit, persist_trees};
 
 use super::WriteReport;
+use super::restore::{
+    MAX_RESTORED_CHAIN_LENGTH, Restore, RestoredWrite, is_unrestored, list_amendments,
+};
 use crate::changeset::{edit_rows, read_row};
 use crate::history::get_table;
-use crate::merge::{DecodedWrite, WriteReader, visit_entries};
+use crate::merge::{DecodedWrite, TargetHistory, WriteReader, visit_entries};
 use crate::stamp::Stamp;
 use crate::timeline::TimelineReader;
 use crate::{
@@ -59,6 +64,7 @@ impl History {
             writes: WriteReader { history: self, branch, reader: &reader },
             part_ids: parts.iter().map(|part| part.id()).collect(),
             copies: Vec::new(),
+            restores: BTreeMap::new(),
             skipped: Vec::new(),
             conflict: None,
         };
@@ -72,8 +78,9 @@ impl History {
                 }
             }
         }
-        let Reverter { copies, skipped, conflict, .. } = reverter;
+        let Reverter { copies, restores, skipped, conflict, .. } = reverter;
         amendments.extend(copies);
+        amendments.extend(list_amendments(&restores));
         let report = WriteReport { skipped, ..WriteReport::default() };
         Ok(conflict.map_or(Ok((amendments, report)), Err))
     }
@@ -93,6 +100,31 @@ fn invert_commit(commit: &Commit) -> impl Iterator<Item = Amendment> {
     commit.changesets.iter().map(retract).chain(commit.amendments.iter().filter_map(invert))
 }
 
+/// Returns whether the author of `commit` had `write` in effect.
+fn had_in_effect(history: &TargetHistory, commit: &Stamp, write: &DecodedWrite) -> bool {
+    commit.descends_from(&write.stamp) && history.is_effective(write, |it| commit.descends_from(it))
+}
+
+/// Returns the updates, newest first, by which the cell's value derives from `write`. Each one's author had the
+/// next in effect. The result is empty if the value does not derive from `write`.
+fn list_superseding_updates<'h>(
+    history: &'h TargetHistory,
+    write: &DecodedWrite,
+) -> Vec<&'h DecodedWrite> {
+    let mut updates = Vec::<&DecodedWrite>::new();
+    for earlier in history.list_writes().rev() {
+        let is_next = match updates.last() {
+            Some(later) => had_in_effect(history, &later.stamp, earlier),
+            None => history.is_effective(earlier, |_| true),
+        };
+        if is_next && earlier.stamp == write.stamp {
+            return updates;
+        }
+        updates.extend(is_next.then_some(earlier));
+    }
+    Vec::new()
+}
+
 fn create_conflict(version: SchemaVersion, row: Option<RowId>, message: String) -> Conflict {
     let (columns, consequences, causes) = Default::default();
     let (kind, rows) = (ConflictKind::Undone, Vec::from_iter(row));
@@ -104,6 +136,8 @@ struct Reverter<'a> {
     part_ids: HashSet<CommitId>,
     /// The retractions of the copies of inserts that have moved to other content keys.
     copies: Vec<Amendment>,
+    /// The updates that the reverted ones had superseded, and that no choice has restored with them.
+    restores: BTreeMap<WriteTarget, Restore>,
     skipped: Vec<WriteId>,
     /// The first reason to refuse the revert.
     conflict: Option<Conflict>,
@@ -225,13 +259,20 @@ impl Reverter<'_> {
             {
                 continue;
             }
-            if !has_status(&|_| true) {
+            let column = target.column.and_then(|id| table.get_column(id));
+            let is_in_long_series = part == commit
+                && column.is_some_and(|column| column.merge_rule.is_none())
+                && history.list_writes().nth(MAX_RESTORED_CHAIN_LENGTH - 1).is_some();
+            // An unrestored update returns with the revert of the later ones, so it counts as overwritten.
+            let overwriting = (is_in_long_series && is_unrestored(&history, original))
+                .then(|| list_superseding_updates(&history, original))
+                .and_then(|writes| writes.into_iter().find(|it| !is_part(&it.stamp)));
+            if !has_status(&|_| true) && overwriting.is_none() {
                 if !self.retract_copy(original, &target)? {
                     self.skipped.push(WriteId { commit: commit.id, target });
                 }
                 continue;
             }
-            let column = target.column.and_then(|id| table.get_column(id));
             // An amendment decides all writes of its target, so any change since then overwrites it.
             let is_later = |write: &&DecodedWrite| {
                 let is_effective = history.is_effective(write, |_| true);
@@ -246,7 +287,7 @@ impl Reverter<'_> {
                 }
             };
             if column.is_none_or(|column| column.merge_rule.is_none())
-                && let Some(later) = history.list_writes().rfind(is_later)
+                && let Some(later) = overwriting.or_else(|| history.list_writes().rfind(is_later))
             {
                 let subject = column.map_or("the key", |column| &column.name);
                 let message = format!(
@@ -258,6 +299,9 @@ impl Reverter<'_> {
                 self.conflict.get_or_insert(create_conflict(version, Some(row.clone()), message));
             }
             columns.push(target.column);
+            if is_in_long_series && self.conflict.is_none() {
+                self.restore_previous_update(target, commit.clone())?;
+            }
         }
         if let (false, RowDelta::Update(cells)) = (columns.contains(&None), &mut write.delta) {
             cells.retain(|cell| columns.contains(&Some(cell.column)));
@@ -269,6 +313,26 @@ impl Reverter<'_> {
                 .retain(|(column, _)| column.is_none() || columns.contains(column));
         }
         Ok((!columns.is_empty()).then_some(write))
+    }
+
+    /// Restores the newest update of `target` that the author of the reverted `commit` had, apart from the other
+    /// reverted ones, if a choice has left it discarded.
+    fn restore_previous_update(&mut self, target: WriteTarget, mut commit: Stamp) -> Result<()> {
+        loop {
+            // The author of `commit` has not seen the retraction of that update.
+            let position = commit.position.min(commit.ancestors.get_prefix());
+            let history = self.writes.read_target(&target, position)?;
+            let previous = history.list_writes().rfind(|it| had_in_effect(&history, &commit, it));
+            let Some(previous) = previous.filter(|it| is_unrestored(&history, it)) else {
+                return Ok(());
+            };
+            if !self.part_ids.contains(&previous.stamp.id) {
+                let writes = vec![RestoredWrite::new(previous, &target, AmendmentKind::Restore)];
+                self.restores.insert(target, Restore { writes, ..Restore::default() });
+                return Ok(());
+            }
+            commit = previous.stamp.clone();
+        }
     }
 
     /// If `insert` has moved to another content key, retracts its copy there and returns `true`.

@@ -80,9 +80,9 @@ class Recorder:
     def run_as_admin(self, directory: str, *arguments: str) -> Json:
         """Repeats the command while the remote is unavailable. It must then succeed."""
         for _ in range(30):
-            code, output = self.run_command(
-                "-C", directory, *arguments, environment={"ANABRANCH_DAEMON": "off"}
-            )
+            # An injected fault of the clones must reach only the agents, whose failures are recorded.
+            environment = {"ANABRANCH_DAEMON": "off", "ANABRANCH_INJECTED_FAULT": ""}
+            code, output = self.run_command("-C", directory, *arguments, environment=environment)
             if code != "unavailable":
                 break
         assert code == "ok", (arguments, output)

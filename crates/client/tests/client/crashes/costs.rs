@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anabranch_client::{ConflictPolicy, Side};
+use anabranch_client::{ConflictPolicy, Options, Repository, Side};
 
 use super::host::{Host, INITIAL_SEED, NEIGHBOR, VICTIM};
 use crate::support::{INCREMENT, TRACKER_ROWS, TestClone, run_with_both_stores};
@@ -23,7 +23,9 @@ fn measure_cost(host: &Host, operation: impl FnOnce(TestClone)) -> Cost {
     let (host, operation_count) = (host.spawn_process(), Arc::new(AtomicU64::new(0)));
     let counter = Arc::clone(&operation_count);
     host.process.set_operation_hook(move || _ = counter.fetch_add(1, Ordering::Relaxed));
-    operation(host.open_clone(VICTIM).unwrap());
+    // The check of the pins reads the whole clone.
+    let options = Options { unpinned_chunk_callback: None, ..host.get_options() };
+    operation(host.remote.wrap(Repository::open(Path::new(VICTIM), options).unwrap()));
     let count_reads = |path| host.process.get_read_count(Path::new(path)).unwrap();
     let shared_count = if host.remote.shares_store { count_reads("/store/segments") } else { 0 };
     Cost {

@@ -114,7 +114,7 @@ pub fn list_branch_mirrors(
     list_reference_hashes(store, &format_sibling_prefix(database_id, branch_name))
 }
 
-fn format_sibling_prefix(database_id: DatabaseId, branch_name: &str) -> String {
+pub(crate) fn format_sibling_prefix(database_id: DatabaseId, branch_name: &str) -> String {
     let mut hasher = Hasher::with_domain("mirror");
     hasher.update(&database_id.0).update(branch_name.as_bytes());
     format!("{REFERENCE_PREFIX}{:.24}-", format_hash(&hasher.finalize()))

@@ -28,6 +28,10 @@ impl<'a> HintFile<'a> {
         (compute_hash(&encode(&value)) == hash).then_some(value)
     }
 
+    pub fn remove(&self) {
+        self.file_system.remove_file(&self.path).ok();
+    }
+
     /// Stores `value`, unless the file has it already.
     pub fn write(&self, value: &impl Serialize) {
         let bytes = encode(&(value, compute_hash(&encode(value))));

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
-use anabranch_mirror::{RunCache, compact_mirrors, remove_mirrors, remove_superseded_mirrors};
+use anabranch_mirror::{
+    RunCache, compact_mirrors, remove_mirrors, remove_superseded_mirrors, remove_unused_mirrors,
+};
 use anabranch_store::{ChunkStore, GcOptions, Pin};
 
 use crate::storage::{
     CloneStorage, MissingChunkPolicy, PIN_ID, Stores, encode_deferral_tag, find_oldest_version,
-    require_own_files, require_shareable_store, require_sole_owner, try_register_clone,
+    find_store_upstreams, require_own_files, require_shareable_store, require_sole_owner,
+    try_register_clone,
 };
 use crate::{Error, Result};
 
@@ -79,7 +82,7 @@ fn collect_stores(
     require_sole_owner(&stores)?;
     if !options.dry_run {
         let stores = stores.reopen(storage.get_options())?;
-        release_unused_caches(&stores, lease_timeout)?;
+        release_unused_caches(storage, &stores, lease_timeout)?;
         if trigger != Trigger::GrowthAfterExit || stores.private.is_some() {
             match compact_mirrors(&stores.mirror_store) {
                 // The collection may free the space that the next compaction needs.
@@ -140,9 +143,16 @@ fn require_visible_owner(stores: &Stores) -> Result<()> {
     ))
 }
 
-/// Drops the mirrors and the migration results of versions that every clone of the store has left.
-fn release_unused_caches(stores: &Stores, lease_timeout: Duration) -> Result<()> {
+/// Drops the mirrors and the migration results of branches and versions that no clone of the store uses.
+fn release_unused_caches(
+    storage: &CloneStorage,
+    stores: &Stores,
+    lease_timeout: Duration,
+) -> Result<()> {
     remove_superseded_mirrors(&stores.mirror_store)?;
+    if let Some(upstreams) = find_store_upstreams(storage, stores, lease_timeout)? {
+        remove_unused_mirrors(&stores.mirror_store, &upstreams, lease_timeout)?;
+    }
     let Some(oldest) = find_oldest_version(stores, lease_timeout)? else { return Ok(()) };
     remove_mirrors(&stores.mirror_store, |range| range.oldest < oldest)?;
     Ok(RunCache::release_through(&stores.mirror_store, oldest)?)

@@ -323,6 +323,7 @@ impl<'a> RevisionReader<'a> {
             version => {
                 let version = version?;
                 let mirrors = remote.open_mirrors(stores)?;
+                mirrors.record_use();
                 self.retain_log(&mirrors, mirrors.fetch_version(version)?)?
             }
         };

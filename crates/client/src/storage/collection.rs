@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anabranch_base::{Record, decode, encode};
+use anabranch_base::{Record, decode, decode_prefix, encode};
 use anabranch_protocol::CloneId;
 use anabranch_table::SchemaVersion;
 
@@ -85,6 +85,7 @@ pub(crate) fn find_oldest_version(
     let states = stores.shared.read_pinned_payloads()?.into_iter();
     let states = states.filter_map(|payload| CloneState::from_record(&payload).ok());
     let payloads = stores.shared.read_lease_payloads(lease_timeout)?.into_iter().flatten();
-    let leased_versions = payloads.filter_map(|payload| decode("lease payload", &payload).ok());
+    let leased_versions =
+        payloads.filter_map(|payload| decode_prefix("lease payload", &payload).ok());
     Ok(states.map(|state| get_leased_version(&state)).chain(leased_versions).flatten().min())
 }

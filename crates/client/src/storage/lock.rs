@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anabranch_base::{ErrorCode, Record, encode};
+use anabranch_base::{ErrorCode, Record};
 use anabranch_store::{Lease, Lock, RetainedBuffers, State, StoreError, WriteGuard};
 use parking_lot::Mutex;
 
 use super::cache::{Fingerprints, load_state};
 use super::identity::require_own_files;
+use super::lease_payload::{encode_lease_payload, may_differ_in_upstreams};
 use super::pin_check::find_unpinned_chunk;
 use super::push_mark::decode_state;
 use super::registration::get_leased_version;
@@ -173,17 +174,18 @@ impl CloneLock {
         state.ancestry.generation = old_state.ancestry.generation + 1;
         let [old_lease, lease] =
             [old_state, state].map(|state| (state.list_shared_roots(), get_leased_version(state)));
+        let is_lease_current = lease == old_lease && !may_differ_in_upstreams(old_state, state);
+        let lease_payload = (stores.private.is_some() && !is_lease_current)
+            .then(|| encode_lease_payload(stores.get_nodes(), state));
         let annotation = state.delivery.get_initial_annotation();
         let written =
             stores.chunks.write_state(&state.list_roots(), &state.to_record(), |contents| {
                 let write = || state_file.replace_annotated(&stored, contents, annotation);
-                match stores.private.is_none() || lease == old_lease {
-                    true => write(),
-                    false => Lease::new(&stores.shared, state_file).update(
-                        &lease.0,
-                        &encode(&lease.1),
-                        write,
-                    ),
+                match &lease_payload {
+                    None => write(),
+                    Some(payload) => {
+                        Lease::new(&stores.shared, state_file).update(&lease.0, payload, write)
+                    }
                 }
             })?;
         if let Some(report_chunk) = &self.storage.get_options().unpinned_chunk_callback {

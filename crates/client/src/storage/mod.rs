@@ -11,6 +11,7 @@ mod delivery;
 mod identity;
 mod inherited_changes;
 mod lazy;
+mod lease_payload;
 mod lock;
 mod pin_check;
 mod push_mark;
@@ -31,6 +32,7 @@ pub(crate) use collection::{encode_deferral_tag, find_oldest_version};
 pub(crate) use delivery::{DeliveryState, MAX_UNREPORTED_COUNT, PushTicket};
 pub(crate) use identity::{Fingerprint, Location, require_own_files};
 pub(crate) use inherited_changes::are_inherited_edits_included;
+pub(crate) use lease_payload::find_store_upstreams;
 pub(crate) use lock::CloneLock;
 pub(crate) use push_progress::PushProgress;
 pub(crate) use registration::{

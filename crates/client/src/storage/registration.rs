@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_base::{ErrorCode, Record, encode};
+use anabranch_base::{ErrorCode, Record};
 use anabranch_store::{
     ChunkStore, CopyOptions, Lease, LeaseStatus, State, StateFile, copy_missing_chunks,
 };
@@ -17,6 +17,7 @@ use anabranch_table::SchemaVersion;
 use super::cache::Fingerprints;
 use super::identity::{relocate_clone, require_own_files};
 use super::inherited_changes::stash_inherited_edits;
+use super::lease_payload::encode_lease_payload;
 use super::push_mark::{mark_all_in_doubt, restore_lost_mark};
 use super::store_owners::mark_copied_link;
 use super::{CloneLock, CloneState, CloneStorage, Fingerprint, SavedBranches, Stores};
@@ -88,7 +89,7 @@ pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) 
             private.register_pin(PIN_ID, state_file)?;
             Lease::new(&stores.shared, state_file).acquire(
                 &old_state.list_shared_roots(),
-                &encode(&get_leased_version(&old_state)),
+                &encode_lease_payload(stores.get_nodes(), &old_state),
             )?;
         }
         None => {
@@ -181,7 +182,7 @@ fn check_registration(
     Ok(status)
 }
 
-/// Returns the version of a remote that the clone continues, which is the payload of its lease.
+/// Returns the version of a remote that the clone continues, which its lease records.
 pub(super) fn get_leased_version(state: &CloneState) -> Option<SchemaVersion> {
     state.branch.upstream.as_ref().map(|_| state.branch.published_version)
 }

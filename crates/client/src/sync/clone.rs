@@ -81,6 +81,7 @@ pub(crate) fn create_clone(
         remove_damaged_caches(&stores)?;
     }
     let mirrors = remote.open_mirrors(&stores)?;
+    mirrors.record_use();
     let mirror = mirrors.fetch_version(version)?;
     let fetch_version = |version| Ok(mirrors.fetch_version(version)?.branch);
     let (history, branch) = (&stores.history, &mirror.branch);

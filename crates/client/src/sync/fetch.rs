@@ -29,6 +29,7 @@ pub(crate) fn fetch_entries(
     let meter = Meter::start(&remote);
     let range = VersionRange::from_version(workspace.get_version());
     let mirrors = remote.open_mirrors(&workspace.stores)?;
+    mirrors.record_use();
     let old_count = mirrors
         .get_catalog()
         .find_start(range)?

@@ -94,3 +94,35 @@ fn paused_reader_of_a_diff_delays_no_collection() {
     assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(60)), Ok(true));
     assert_eq!(differences.map(Result::unwrap).count(), 2);
 }
+
+#[test]
+fn mirror_is_removed_once_no_clone_has_its_branch_or_has_recently_read_it() {
+    let remote = Remote { shares_store: true, ..Remote::start_tracker() };
+    let (collector, task) = (remote.create_clone("collector"), remote.create_clone("task"));
+    for name in ["saved", "read", "deleted", "current"] {
+        task.create_branch(name, None, true).unwrap();
+        task.commit_sql(INCREMENT);
+        task.sync();
+    }
+    let count_mirrors = |clone: &Repository| {
+        clone.collect_garbage(false).unwrap();
+        let directory = remote.get_store_directory().unwrap().join("references");
+        let names = std::fs::read_dir(directory).unwrap().map(|it| it.unwrap().file_name());
+        names.filter(|name| name.to_string_lossy().starts_with("mirror-")).count()
+    };
+    assert_eq!(count_mirrors(&collector), 5);
+
+    collector.query_at("origin/read", "SELECT count(*) FROM issues");
+    task.delete_branch("read", true).unwrap();
+    task.delete_branch("deleted", true).unwrap();
+    assert_eq!(count_mirrors(&collector), 4);
+    let options = Options { lease_timeout: std::time::Duration::ZERO, ..remote.get_options() };
+    assert_eq!(count_mirrors(&remote.open_clone("collector", options)), 3);
+    task.verify().unwrap();
+
+    drop(task);
+    std::fs::remove_dir_all(remote.get_path("task")).unwrap();
+    assert_eq!(count_mirrors(&collector), 1);
+    collector.switch_branch("deleted").unwrap();
+    collector.verify().unwrap();
+}

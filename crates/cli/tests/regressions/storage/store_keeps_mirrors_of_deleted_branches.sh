@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # `gc` frees the rows of remote branches that are deleted, and whose clones are deleted too.
-# Cause: a mirror's reference is removed only when all clones have left its schema version, so each branch that a host has pulled
-# keeps a whole state of the database.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v BLOB)" "INSERT INTO t VALUES (0, randomblob(1000000))" publisher
 run_command . clone "$cluster_url/publisher" a --store store

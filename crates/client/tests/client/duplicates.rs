@@ -623,3 +623,38 @@ fn late_insert_is_no_duplicate_of_an_edited_row() {
         }
     }
 }
+
+/// A move yields to a concurrent revert only if no user has written to the copy or referred to it.
+#[test]
+fn choice_between_a_revert_and_a_child_of_the_moved_row_lists_both() {
+    let schema = "CREATE TABLE events (id UUID, kind TEXT, CONTENT KEY id ON DUPLICATE KEEP);
+        CREATE TABLE notes (id INTEGER PRIMARY KEY, event UUID REFERENCES events ON DELETE CASCADE)";
+    let query = "SELECT count(*), count(notes.id) FROM events LEFT JOIN notes ON event = events.id";
+    for (side, rows, expected) in
+        [(Side::Ours, "1|1", ["notes", ""]), (Side::Theirs, "2|2", ["", "events, events, notes"])]
+    {
+        let remote = Remote::start(&[schema], "INSERT INTO notes VALUES (0, NULL)");
+        let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+        _ = [&first, &second].map(|clone| clone.commit_sql(INSERT));
+        first.sync();
+        second.create_branch("topic", None, true).unwrap();
+        second.push(PushOptions::default()).unwrap();
+        second.switch_branch("main").unwrap();
+        first.merge("origin/topic", ConflictPolicy::Stop).unwrap();
+        for id in [1, 2] {
+            first.commit_sql(&format!(
+                "INSERT INTO notes SELECT {id}, min(id) FROM events WHERE NOT EXISTS (SELECT 1 FROM notes WHERE event = events.id)"
+            ));
+        }
+        first.sync();
+        second.revert("HEAD").unwrap().unwrap();
+        assert_fails(second.try_sync(), ErrorCode::Conflict);
+        let report = second.resolve(side, None, &[]).unwrap();
+        assert_eq!(report.remaining_count, 0);
+        let tables = [&report.writes.discarded, &report.writes.kept]
+            .map(|writes| writes.iter().map(|it| &it.table).sorted().join(", "));
+        assert_converged(&remote, &[&second, &first]);
+        assert_eq!(tables, expected, "{side:?}");
+        assert_eq!(first.query(query), rows, "{side:?}");
+    }
+}

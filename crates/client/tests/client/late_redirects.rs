@@ -141,7 +141,9 @@ fn late_commit_that_redirects_a_reference_wins_only_by_discarding_it() {
     );
     for choice in [
         "b pull theirs\nb repeat UPDATE users SET login = 'sito' WHERE name = 'Ito'".to_owned(),
-        format!("b finish ours => grants 1\nremote {SELECT_ADMINS} => 0|NULL\nb push {GRANT_ROLE}"),
+        format!(
+            "b compare ours => grants 1\nremote {SELECT_ADMINS} => 0|NULL\nb push {GRANT_ROLE}"
+        ),
     ] {
         run_scenario(
             USERS,
@@ -392,7 +394,7 @@ fn reinserts_of_an_identical_row_at_two_versions_conflict() {
                 {first} sync
                 {second} sync => conflict
                 remote {COUNT_EVENTS} => 1
-                {second} finish {side} => events
+                {second} compare {side} => events
                 remote {COUNT_EVENTS} => 1
                 a pull
                 a push {INSERT_EVENT}
@@ -427,7 +429,7 @@ fn deletes_of_different_identical_rows_conflict() {
                 b push DELETE FROM events
                 c push DELETE FROM events => conflict
                 remote {COUNT_EVENTS} => 0
-                c finish {side} => {discarded}
+                c compare {side} => {discarded}
                 {repetition}remote {COUNT_EVENTS} => 0"
             );
             run_scenario(EVENTS, rows_sql, &script);
@@ -444,7 +446,7 @@ fn delete_conflicts_with_the_renumbering_of_its_identical_row() {
         b migrate
         b commit DELETE FROM events
         b stop => moved: events
-        b finish ours => events
+        b compare ours => events
         remote {COUNT_EVENTS} => 0"
     );
     run_scenario(EVENTS, INSERT_EVENT, &script);

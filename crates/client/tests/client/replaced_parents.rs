@@ -419,7 +419,7 @@ fn child_of_a_row_whose_delete_was_reverted_does_not_pass_to_a_winning_insert() 
         );
         run_scenario(SCHEMA, ROWS, &format!("{script}\nb choose theirs\n{PARENTS} => first"));
         let script = format!(
-            "{script}\nb finish ours => comments 1\nremote SELECT count(*) FROM comments => 0"
+            "{script}\nb compare ours => comments 1\nremote SELECT count(*) FROM comments => 0"
         );
         run_scenario(SCHEMA, ROWS, &script);
     }
@@ -446,14 +446,15 @@ fn insert_of_a_key_loses_with_its_child_although_one_row_has_moved() {
         "INSERT INTO issues VALUES (8, 'winner', 'x'); INSERT INTO comments VALUES (2, 8, NULL)";
     for (first, second, discarded, standing, repetition) in [
         ("a", "b", "comments 1, issues 7", "winner", &*format!("{insert}; {child}")),
-        ("b", "a", "comments 2, issues 7, issues 8", "loser", moved),
+        // The choice also discards the row 8, which is no part of the conflict.
+        ("b", "a", "unattended stop; comments 2, issues 7, issues 8", "loser", moved),
     ] {
         let script = format!(
             "a commit {insert}; {child}
              b commit {WINNER}
              b commit UPDATE issues SET id = 8 WHERE id = 7; INSERT INTO comments VALUES (2, 8, NULL)
              {first} sync
-             {second} finish ours => {discarded}
+             {second} compare ours => {discarded}
              {PARENTS} => {standing}
              {second} repeat {repetition}
              {PARENTS} ORDER BY c.id => loser, winner"
@@ -525,7 +526,7 @@ fn child_conflicts_with_the_key_update_of_a_parent_that_both_sides_inserted() {
             "a {command} {WINNER}
              b push {WINNER}; INSERT INTO comments VALUES (1, 7, NULL)
              a commit UPDATE issues SET id = 8 WHERE id = 7
-             a finish ours => comments 1, issues 7
+             a compare ours => comments 1, issues 7
              a SELECT count(*) FROM comments => 0
              a repeat INSERT INTO comments VALUES (1, 8, NULL)
              {PARENTS} => winner"

@@ -59,7 +59,7 @@ fn restored_row_restores_the_other_parent_of_its_children_only_if_that_was_delet
             let choice =
                 format_choice(&deletes, "UPDATE issues SET title = 'kept' WHERE id = 1", side);
             let script =
-                format!("{} => {outcome}\n{select} => 1|0", choice.replace("choose", "finish"));
+                format!("{} => {outcome}\n{select} => 1|0", choice.replace("choose", "compare"));
             run_scenario_with_migrations(SCHEMA, ROWS, &script);
         }
     }
@@ -169,7 +169,7 @@ fn ours_discards_the_references_to_their_discarded_row() {
             "{} => {discarded}
              remote SELECT title FROM issues WHERE id > 2 => winner
              {COUNT_CHILDREN} => 0|0|3",
-            choice.replace("choose", "finish")
+            choice.replace("choose", "compare")
         );
         run_scenario(SCHEMA, ROWS, &script);
     }
@@ -226,7 +226,7 @@ fn restored_insert_returns_without_the_children_that_were_retracted_with_it() {
 fn ours_discards_the_references_to_our_deleted_row_and_sql_can_set_them_to_null() {
     let select = "remote SELECT id, epic FROM issues ORDER BY id";
     for resolution in [
-        format!("b finish ours => issues 3, issues 4 epic\n{select} => 2|NULL, 4|2"),
+        format!("b compare ours => issues 3, issues 4 epic\n{select} => 2|NULL, 4|2"),
         format!(
             "b sync => conflict
              b resolve UPDATE issues SET epic = iif(id = 4, 2, NULL) WHERE id > 2

@@ -8,7 +8,7 @@ use anabranch_client::{
 };
 use itertools::Itertools;
 
-use crate::support::{Remote, SWITCH, TestClone, create_migrations};
+use crate::support::{Remote, SWITCH, TestClone, copy_directory, create_migrations};
 
 const UNRELATED_MIGRATION: &str = "CREATE TABLE inserted (id TEXT PRIMARY KEY)";
 
@@ -69,12 +69,41 @@ fn finish_sync(clone: &TestClone, side: &str, discarded: &mut Vec<ListedWrite>) 
     }
     clone.try_sync()?;
     discarded.extend(report.writes.discarded.clone());
-    let names = report.writes.discarded.into_iter().map(|write| {
+    Ok(format_writes(&report.writes.discarded))
+}
+
+fn format_writes(writes: &[ListedWrite]) -> String {
+    let names = writes.iter().map(|write| {
         let key = write.key.iter().filter(|it| !matches!(it.1, Value::Uuid(_)));
         let key = key.map(|(_, value)| value.to_sql_literal().replace('\'', ""));
         [write.table.clone()].into_iter().chain(key).chain(write.column.clone()).join(" ")
     });
-    Ok(names.sorted().dedup().join(", "))
+    names.sorted().dedup().join(", ")
+}
+
+/// Like [`finish_sync`], but first chooses `side` unattended in a copy of `clone`. That must give the same
+/// listing and rows. If it stops instead, the result starts with `unattended stop; `.
+fn compare_choices(
+    remote: &Remote,
+    clone: &TestClone,
+    side: &str,
+    discarded: &mut Vec<ListedWrite>,
+) -> Result<String> {
+    copy_directory(clone.get_directory(), &remote.get_path("unattended"));
+    let copy = remote.open_clone("unattended", remote.get_options());
+    let result = copy.pull(None, parse_policy(side));
+    let listing = finish_sync(clone, side, discarded)?;
+    let prefix = match result {
+        Err(error) if error.get_code() == ErrorCode::Conflict => "unattended stop; ",
+        result => {
+            assert_eq!(format_writes(&result?.writes.discarded), listing);
+            assert_eq!(copy.get_root(), clone.get_root());
+            ""
+        }
+    };
+    drop(copy);
+    std::fs::remove_dir_all(remote.get_path("unattended")).unwrap();
+    Ok(format!("{prefix}{listing}"))
 }
 
 /// Returns whether `discarded` names the row of `difference`, and each cell if that is an update.
@@ -230,6 +259,7 @@ impl Scenario {
                 return Ok(clone.list_conflicts()?.iter().map(|it| it.kind.as_str()).join(", "));
             }
             "finish" => return finish_sync(clone, argument, discarded),
+            "compare" => return compare_choices(&self.remote, clone, argument, discarded),
             "retire" => {
                 let version = SchemaVersion(argument.parse().unwrap());
                 let client = self.remote.cluster.create_client("tracker");

@@ -139,11 +139,15 @@ impl Ledger {
             Action::Resolution(it) | Action::Revert(it) => {
                 let status = match (it.discarded.contains(&id), it.kept.contains(&id)) {
                     (false, false) => return None,
-                    (true, false) if !self.events[other_id].is_optional => Status::Discarded,
-                    (false, true) if !self.events[other_id].is_optional => Status::Required,
-                    _ => Status::Optional,
+                    (true, false) => Status::Discarded,
+                    (false, true) => Status::Required,
+                    (true, true) => Status::Optional,
                 };
-                Some((other_id, status))
+                // A decision that may not be recorded leaves a choice only if it changes the status. A write
+                // that no listing has discarded therefore stays required.
+                let Event { is_optional, seen, .. } = &self.events[other_id];
+                let is_uncertain = *is_optional && self.get_status(id, seen) != status;
+                Some((other_id, if is_uncertain { Status::Optional } else { status }))
             }
             Action::Write(_) => None,
         })

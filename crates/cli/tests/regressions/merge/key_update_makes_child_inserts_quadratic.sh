@@ -10,4 +10,5 @@ done >increments.sql
 run_command a sql -f increments.sql
 [ -n "${CONTROL:-}" ] || commit_sql a "UPDATE projects SET id = 'renamed' WHERE id = 'other'"
 sync_clones a
+idle_stall_factor=0
 assert_prepared_push short 1000 run_command b push

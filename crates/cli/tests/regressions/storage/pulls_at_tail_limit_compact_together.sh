@@ -26,4 +26,4 @@ done
 [ -n "${CONTROL:-}" ] || wait "${process_ids[@]}"
 read_counts=$(for clone in agent{1..6}; do grep -c 'pread64(' $clone.reads; done)
 echo "reads of each pull:" $read_counts
-assert_one_of "$(awk '$1 > 2000' <<<"$read_counts" | wc -l) compactions" "0 compactions" "1 compactions"
+assert_one_of "$(awk '$1 > 2000' <<<"$read_counts" | wc -l) compactions" "1 compactions"

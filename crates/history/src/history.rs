@@ -82,6 +82,8 @@ pub struct History {
     pub(crate) allows_repetitions: bool,
     pub(crate) remote_timeline: Option<Arc<crate::RemoteTimeline>>,
     evaluation_limits: Option<EvaluationLimits>,
+    #[cfg(debug_assertions)]
+    pub(crate) mutation: Option<crate::Mutation>,
 }
 
 impl History {
@@ -97,7 +99,15 @@ impl History {
             allows_repetitions: false,
             remote_timeline: None,
             evaluation_limits: None,
+            #[cfg(debug_assertions)]
+            mutation: None,
         }
+    }
+
+    /// Returns a history whose merges violate a rule, for a test of an oracle.
+    #[cfg(debug_assertions)]
+    pub fn with_mutation(self, mutation: Option<crate::Mutation>) -> Self {
+        Self { mutation, ..self }
     }
 
     /// Returns a history whose merges fail with `ExpensiveCheck` above `max_check_cost`.

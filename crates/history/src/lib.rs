@@ -32,6 +32,8 @@ mod log;
 mod log_records;
 mod memory;
 mod merge;
+#[cfg(debug_assertions)]
+mod mutation;
 mod older_versions;
 mod omitted_write;
 mod operation;
@@ -66,6 +68,8 @@ pub use merge::{
     Conflicted, MAX_CONFLICT_COUNT, MergeOutcome, MergeRequest, Merged, PreparedMerge,
     SeparationOptions, Upgrade, merge_rows, run_both,
 };
+#[cfg(debug_assertions)]
+pub use mutation::Mutation;
 pub use omitted_write::OmittedWrite;
 pub use operation::{INEXACT_OPERATION_INDEX, MAX_LINKED_COUNT, Operation};
 pub use push::{BatchOutcome, Preparation, Push, PushResult};

@@ -163,7 +163,31 @@ impl AmendmentReader<'_> {
         }
         writes.sort_by_key(|write| (write.target.position, write.column));
         self.mark_key_updates(&mut writes)?;
+        #[cfg(debug_assertions)]
+        if self.reader.mutation == Some(crate::Mutation::RestoreDeleteImplicitly) {
+            self.restore_deletes(&mut writes)?;
+        }
         Ok(writes)
+    }
+
+    /// Implements [`crate::Mutation::RestoreDeleteImplicitly`].
+    #[cfg(debug_assertions)]
+    fn restore_deletes(&self, writes: &mut [AmendedWrite]) -> Result<()> {
+        let Self { reader, version, table, key } = *self;
+        let stamps = writes.iter().flat_map(|write| &write.amendments).map(|it| &it.0);
+        let Some(newest) = stamps.max_by_key(|it| it.position).cloned() else { return Ok(()) };
+        let filter = WriteFilter::from_position(writes[0].target.position);
+        for (stamp, write) in reader.list_row_writes(version, table, key, filter)? {
+            let is_amended = |it: &&mut AmendedWrite| {
+                it.target == stamp && !it.is_amended_since(newest.position)
+            };
+            if let Some(amended) = writes.iter_mut().find(is_amended)
+                && matches!(write.delta, RowDelta::Delete { .. })
+            {
+                amended.amendments.push((newest.clone(), AmendmentKind::Restore));
+            }
+        }
+        Ok(())
     }
 
     fn mark_key_updates(&self, writes: &mut [AmendedWrite]) -> Result<()> {

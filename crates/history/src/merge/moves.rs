@@ -84,6 +84,10 @@ impl RowMerger<'_> {
             && !is_identical
             && targets.contains(row)
             && self.has_same_base_row(row, head)?;
+        #[cfg(debug_assertions)]
+        let has_returned = has_returned
+            || (*version < self.version
+                && self.history.mutation == Some(crate::Mutation::IgnoreIntermediateMove));
         Ok((!has_returned).then_some(targets))
     }
 

@@ -87,6 +87,8 @@ pub(crate) struct TimelineReader<'a> {
     pub timeline: &'a dyn Timeline,
     /// See [`History::allow_repetitions`].
     pub allows_repetitions: bool,
+    #[cfg(debug_assertions)]
+    pub mutation: Option<crate::Mutation>,
     /// The records of the incoming commits.
     pub incoming: Layer,
     /// The newest incoming commits whose ancestors another merge has accepted, perhaps by earlier rules:
@@ -115,6 +117,8 @@ impl<'a> TimelineReader<'a> {
             refreshed_branch: None,
             recovery_grafts: Vec::new(),
             allows_repetitions: history.allows_repetitions,
+            #[cfg(debug_assertions)]
+            mutation: history.mutation,
             budget: MemoryBudget::new(history.max_merge_size),
             copied_ranges: RwLock::new(CopiedRanges::new(branch.end_position, Vec::new())),
             remote: history

@@ -42,6 +42,10 @@ impl<'a> Acceptances<'a> {
     /// Returns whether `row` is accepted, and each write to it or to a copy of it is covered.
     pub fn covers_row(&self, row: &VersionedRow) -> Result<bool> {
         let Some(indexes) = self.stamp_indexes.get(row) else { return Ok(false) };
+        #[cfg(debug_assertions)]
+        if self.check.history.mutation == Some(crate::Mutation::AcceptConcurrentLoss) {
+            return Ok(true);
+        }
         let stamps = indexes.iter().map(|&index| &self.stamps[index]);
         let first_position = stamps.clone().map(|it| it.ancestors.get_prefix()).fold(0, u64::max);
         let is_covered =
@@ -64,6 +68,12 @@ impl<'a> Acceptances<'a> {
     pub fn covers_successors(&self, row: &VersionedRow) -> Result<bool> {
         if self.stamps.is_empty() {
             return Ok(false);
+        }
+        #[cfg(debug_assertions)]
+        if self.check.history.mutation == Some(crate::Mutation::AcceptAnyOlderRow)
+            && row.0.0 + 1 < self.check.version.0
+        {
+            return Ok(true);
         }
         let mut successors = self.list_copies(row)?;
         successors.retain(|(version, _)| version.0 + 1 == self.check.version.0);

@@ -141,6 +141,15 @@ impl<'a> ConsequenceCheck<'a> {
         }
         for row in writes.list_changed_rows() {
             let row = row?;
+            #[cfg(debug_assertions)]
+            if self.history.mutation == Some(crate::Mutation::AcceptAnyRowUnderDroppedKey)
+                && self
+                    .create_tracer(self.before)
+                    .trace_row(&row)?
+                    .is_some_and(|it| it.is_dropped())
+            {
+                continue;
+            }
             if !acceptances.covers_row(&row)?
                 && let Some(successors) = tracer.trace_row(&row)?
                 && (successors.is_dropped()

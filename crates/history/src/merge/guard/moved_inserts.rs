@@ -114,6 +114,20 @@ impl KeyCheck<'_> {
             !instances.iter().any(|it| it.is_effective_for(retraction))
                 && !deciding.iter().any(|it| it.includes(retraction))
         });
+        #[cfg(debug_assertions)]
+        let (effective, reverts) = {
+            let is_checked = |mutation| self.rows.history.mutation != Some(mutation);
+            (
+                effective
+                    .filter(|_| is_checked(crate::Mutation::AcceptTwoInstances))
+                    .collect_vec()
+                    .into_iter(),
+                reverts
+                    .filter(|_| is_checked(crate::Mutation::IgnoreRevertOfMovedInsert))
+                    .collect_vec()
+                    .into_iter(),
+            )
+        };
         for other in effective.map(Instance::to_witness).chain(reverts.map(Witness::from_commit)) {
             let violation = Violation::new(Rule::DisputedKey, [kept.to_witness(), other]);
             self.report(violation.with_causes(instances.iter().map(|it| it.key.clone())))?;

@@ -1,7 +1,7 @@
 //! Compares what the engine has recorded or refused with the oracle.
 
 use anabranch_history::{Commit, Conflict, ConflictKind, TableWrites};
-use anabranch_table::RowId;
+use anabranch_table::{RowId, SchemaVersion};
 
 use super::migration::Migration;
 use super::restores::list_labels;
@@ -18,9 +18,7 @@ impl World {
         for changeset in &commit.changesets {
             let translator = &self.translators[get_version_index(changeset.version)];
             for (table, writes) in &changeset.tables {
-                if matches!(writes, TableWrites::Bulk(_)) {
-                    self.bulk_commits = self.bulk_commits.with_commit(index);
-                }
+                let earlier = recorded.clone();
                 let definition = translator.engine_schema.require_table(*table).unwrap();
                 for delta in writes.list_deltas(self.history.get_nodes(), definition) {
                     let (key, delta) = delta.unwrap();
@@ -35,31 +33,96 @@ impl World {
                         })
                     }));
                 }
+                if matches!(writes, TableWrites::Bulk(_)) {
+                    self.bulk_writes.extend(&recorded - &earlier);
+                }
             }
         }
         let missing = list_labels(log, &(&expected - &recorded));
         assert!(missing.is_empty(), "the engine does not record a write: {missing:?}");
     }
 
+    fn is_named(&self, key: Target, version: SchemaVersion, row: &RowId) -> bool {
+        get_version_index(version) == key.version
+            && self.translators[key.version].convert_address(key.address) == *row
+    }
+
+    fn get_table_name(&self, version: SchemaVersion, row: &RowId) -> &str {
+        let schema = &self.translators[get_version_index(version)].engine_schema;
+        &schema.require_table(row.table).unwrap().name
+    }
+
+    /// Returns whether `conflict` is about a ranked copy, or about a row for which one of `commits` has
+    /// written a reference to one.
+    pub fn concerns_ranked_copy(&self, commits: CommitSet, conflict: &Conflict) -> bool {
+        let is_reference = |write: &Write| {
+            commits.contains(write.commit)
+                && write.seen_parents.contains_key("ranking_id")
+                && self.is_named(write.target, conflict.version, &conflict.rows[0])
+        };
+        self.get_table_name(conflict.version, &conflict.rows[0]) == "ranking"
+            || self.oracle.log.writes.iter().any(is_reference)
+    }
+
+    /// Returns whether a migration drops `row` of `version` in the state of `commits`, or a later one numbers
+    /// the rows of its table.
+    fn is_dropped_or_numbered(
+        &self,
+        commits: CommitSet,
+        (version, row): &(SchemaVersion, RowId),
+    ) -> bool {
+        let table = self.get_table_name(*version, row);
+        let version_index = get_version_index(*version);
+        let migrations = &self.oracle.migrations[..self.oracle.published.len()];
+        // The engine names a ranked copy that disappears by its own key.
+        if table == "ranking"
+            && matches!(migrations[version_index - 1], Migration::Ranking(_))
+            && let Ok(state) = self.oracle.compute_state(commits, version_index)
+            && !state.base.values().any(|it| self.is_named(it.path[0], *version, row))
+        {
+            return true;
+        }
+        migrations.iter().enumerate().skip(version_index).any(
+            |(index, migration)| match migration {
+                Migration::Cleanup => {
+                    self.oracle.compute_state(commits, index + 1).is_ok_and(|state| {
+                        let mut sources = state.base.values().flat_map(|it| &it.path);
+                        !sources.any(|&key| self.is_named(key, *version, row))
+                    })
+                }
+                Migration::Ranking(_) => table == "issue",
+                Migration::Keep => table == "event",
+                _ => false,
+            },
+        )
+    }
+
     /// Returns the conservative rule by which the engine may report `conflict` for `commits` although the
-    /// oracle has none, if there is one.
+    /// oracle has none, if there is one. Each rule holds only for certain rows of the conflict.
     fn find_conservative_rule(
         &self,
         commits: CommitSet,
         conflict: &Conflict,
     ) -> Option<&'static str> {
-        let can_drop_rows = |it: &Migration| {
-            matches!(it, Migration::Cleanup | Migration::Ranking(_) | Migration::Keep)
-        };
-        if !conflict.consequences.is_empty() && self.oracle.migrations.iter().any(can_drop_rows) {
+        let log = &self.oracle.log;
+        if !conflict.consequences.is_empty()
+            && conflict.consequences.iter().all(|row| self.is_dropped_or_numbered(commits, row))
+        {
             // The engine compares the rows before and after each merge, and not with those of the publication.
             return Some("a row that a migration drops");
         }
-
+        let is_late = |write: &Write| {
+            let version = write.target.version;
+            commits.contains(write.commit)
+                && version < get_version_index(conflict.version)
+                && !self.oracle.published[version].contains(write.commit)
+        };
         if conflict.kind == ConflictKind::UntracedMove
-            && self.oracle.published.iter().any(|it| commits.union(*it) != *it)
+            && (self.concerns_ranked_copy(commits, conflict)
+                || self.get_table_name(conflict.version, &conflict.rows[0]) == "summary")
+            && log.writes.iter().any(is_late)
         {
-            return Some("a key that a late commit may have given to another row");
+            return Some("a ranked copy or group behind a late commit");
         }
         let Translator { schema, engine_schema } =
             &self.translators[get_version_index(conflict.version)];
@@ -73,13 +136,10 @@ impl World {
         if conflict.kind == ConflictKind::Cell && conflict.columns.iter().all(is_converted) {
             return Some("a reference that a migration computes");
         }
-        let log = &self.oracle.log;
-        let is_named = |key: Target, version, row: &RowId| {
-            get_version_index(version) == key.version
-                && self.translators[key.version].convert_address(key.address) == *row
-        };
+        let is_named = |key, version, row: &RowId| self.is_named(key, version, row);
         let is_update_of_copy_reference = |write: &Write| {
-            write.target.column == Some("ranking_id")
+            commits.contains(write.commit)
+                && write.target.column == Some("ranking_id")
                 && is_named(write.target, conflict.version, &conflict.rows[0])
         };
         if conflict.kind == ConflictKind::Existence
@@ -105,7 +165,13 @@ impl World {
         {
             return Some("a source whose key an older version has reused");
         }
-        self.bulk_commits.iter().any(|commit| commits.contains(commit)).then_some("a bulk write")
+        let is_conflicting = |&index: &usize| {
+            let Write { commit, target, .. } = log.writes[index];
+            commits.contains(commit)
+                && (conflict.rows.iter().any(|row| is_named(target, conflict.version, row))
+                    || conflict.causes.iter().any(|it| is_named(target, it.version, &it.row)))
+        };
+        self.bulk_writes.iter().any(is_conflicting).then_some("a row of a bulk write")
     }
 
     /// Asserts that the oracle has a conflict for `commits` at `version`, given the engine's `conflicts`.
@@ -126,7 +192,7 @@ impl World {
                     "the engine has a false {kind:?} conflict in a {command}: v{version} {message}"
                 );
             };
-            self.count_event(&format!("conservative conflicts for {rule}"));
+            self.count_event(&format!("excused conflicts for {rule}"));
         }
     }
 }

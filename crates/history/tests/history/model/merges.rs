@@ -2,7 +2,8 @@
 
 use anabranch_history::resolve::ResolveOptions;
 use anabranch_history::{
-    Commit, ConflictKind, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Side, Timeline,
+    Commit, Conflict, ConflictKind, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Side,
+    Timeline,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -99,12 +100,17 @@ impl World {
             MergeOutcome::Merged(merged) => merged,
             MergeOutcome::Conflicted(result) => {
                 self.trace.push(format!("  stopped: {}", result.conflicts[0].message));
-                return Err(match result.conflicts[0].kind {
-                    ConflictKind::UntracedMove if self.allows_unproved_sources => {
-                        Stop::UnprovedSource
-                    }
-                    _ => Stop::Refusal,
-                });
+                let commits = merge.target.state.commits.union(merge.incoming.commits);
+                let is_unproved = |conflict: &_| {
+                    matches!(conflict, Conflict { kind: ConflictKind::UntracedMove, .. })
+                        && self.concerns_ranked_copy(commits, conflict)
+                };
+                return Err(
+                    match self.allows_unproved_sources && result.conflicts.iter().all(is_unproved) {
+                        true => Stop::UnprovedSource,
+                        false => Stop::Refusal,
+                    },
+                );
             }
             MergeOutcome::Unchanged => panic!("a merge with conflicts changes nothing"),
         };
@@ -175,7 +181,7 @@ impl World {
             }
             if matches!(result, Err(Stop::UnprovedSource)) {
                 assert!(winner == merge.incoming_side, "the target cannot win a {command}");
-                self.count_event(&format!("stops of {winner:?} in a {command} at a copy"));
+                self.count_event("excused stops of the incoming side at a ranked copy");
             }
             results.extend(result.map(|replica| (Policy::Side(winner), replica)));
         }

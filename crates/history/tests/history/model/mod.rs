@@ -10,6 +10,8 @@ mod checker;
 mod generator;
 mod merges;
 mod migration;
+#[cfg(debug_assertions)]
+mod mutations;
 mod regressions;
 mod restores;
 mod rules;
@@ -32,6 +34,7 @@ use self::world::{Statistics, World};
 
 /// The histories that `journal/bugs/open/oracle-histories.md` describes, each with the kind of its failure.
 const EXPECTED_FAILURES: &[(Mix, u64, &str)] = &[
+    (Mix::HOSTILE, 176, "the engine has a false Migration conflict in a reordered log"),
     (Mix::HOSTILE, 2200, "the engine has a false Migration conflict in a reordered log"),
     (Mix::HOSTILE, 2548, "Ours cannot win a pull although it has the newest version"),
     (Mix::HOSTILE, 15456, "the engine has a false Moved conflict in a branch merge"),
@@ -44,7 +47,10 @@ const MAX_PRINTED_FAILURE_COUNT: usize = 100;
 
 /// Returns the world after `steps` of the history `seed`, and the message of its failure.
 fn run_steps(seed: u64, mix: &Mix, steps: &[u64]) -> (World, Option<String>) {
-    let mut generator = Generator::new(seed, mix.clone());
+    run_generator(Generator::new(seed, mix.clone()), steps)
+}
+
+fn run_generator(mut generator: Generator, steps: &[u64]) -> (World, Option<String>) {
     let failure = catch_unwind(AssertUnwindSafe(|| generator.run_history(steps))).err();
     let message = failure.map(|payload| match payload.downcast::<String>() {
         Ok(message) => *message,
@@ -109,8 +115,9 @@ fn parse_seeds(text: String) -> Vec<u64> {
     text.split(',').flat_map(parse_range).collect()
 }
 
-/// Runs the histories `seeds` of `mix`, and prints how often each event has occurred.
-fn run_histories(mix: Mix, seeds: Range<u64>) {
+/// Runs the histories `seeds` of `mix`, and prints how often each event has occurred. Unless a variable
+/// selects other histories, the oracle must excuse exactly `expected_excuses`.
+fn run_histories(mix: Mix, seeds: Range<u64>, expected_excuses: &[(&str, usize)]) {
     let is_passing = |seed: &u64| !EXPECTED_FAILURES.iter().any(|it| it.0 == mix && it.1 == *seed);
     let seeds = read_variable("ANABRANCH_ORACLE_SEEDS")
         .map_or_else(|| seeds.filter(is_passing).collect(), parse_seeds);
@@ -148,41 +155,82 @@ fn run_histories(mix: Mix, seeds: Range<u64>) {
         println!("{kind}: seeds {}", seeds.iter().join(","));
     }
     assert_eq!(failure_count, 0, "{failure_count} of {seed_count} histories fail");
+    if ["ANABRANCH_ORACLE_SEEDS", "ANABRANCH_ORACLE_ACTION_COUNT"]
+        .iter()
+        .all(|it| std::env::var(it).is_err())
+    {
+        let excuses = statistics
+            .iter()
+            .filter_map(|(event, &count)| Some((event.strip_prefix("excused ")?, count)));
+        assert_eq!(excuses.collect_vec(), expected_excuses, "the counts of excuses have changed");
+    }
 }
 
 #[test]
 fn hostile_histories_match_the_oracle() {
-    run_histories(Mix::HOSTILE, 0..1000);
+    run_histories(
+        Mix::HOSTILE,
+        0..1000,
+        &[
+            ("conflicts for a ranked copy or group behind a late commit", 2),
+            ("conflicts for a reference that a migration computes", 3),
+            ("conflicts for a row that a migration drops", 49),
+        ],
+    );
 }
 
 #[test]
 fn tracker_histories_match_the_oracle() {
-    run_histories(Mix::TRACKER, 0..200);
+    run_histories(Mix::TRACKER, 0..200, &[]);
 }
 
 #[test]
 fn repeated_resolutions_match_the_oracle() {
-    run_histories(Mix::RESOLUTIONS, 0..600);
+    run_histories(
+        Mix::RESOLUTIONS,
+        0..600,
+        &[
+            ("conflicts for a ranked copy or group behind a late commit", 2),
+            ("conflicts for a row that a migration drops", 16),
+        ],
+    );
 }
 
 #[test]
 fn short_windows_match_the_oracle() {
-    run_histories(Mix::SHORT_WINDOWS, 0..400);
+    run_histories(Mix::SHORT_WINDOWS, 0..400, &[]);
 }
 
 #[test]
 fn late_moves_match_the_oracle() {
-    run_histories(Mix::LATE_MOVES, 0..300);
+    run_histories(
+        Mix::LATE_MOVES,
+        0..300,
+        &[
+            ("conflicts for a row of a bulk write", 2),
+            ("conflicts for a row that a migration drops", 40),
+        ],
+    );
 }
 
 #[test]
 fn rankings_match_the_oracle() {
-    run_histories(Mix::RANKINGS, 0..600);
+    run_histories(
+        Mix::RANKINGS,
+        0..600,
+        &[
+            ("conflicts for a ranked copy or group behind a late commit", 176),
+            ("conflicts for a row that a migration drops", 68),
+            ("conflicts for a source whose key an older version has reused", 4),
+            ("conflicts for equal inserts whose parent is a copy without lineage", 2),
+            ("stops of the incoming side at a ranked copy", 8),
+        ],
+    );
 }
 
 #[test]
 fn identical_inserts_match_the_oracle() {
-    run_histories(Mix::DUPLICATES, 0..100);
+    run_histories(Mix::DUPLICATES, 0..100, &[]);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::checker::{Checker, Effect, Report};
 use super::migration::Migration;
 use super::restores::list_labels;
 use super::rules::executor::{Edit, WorkingSet};
-use super::rules::log::CommitSet;
+use super::rules::log::{CommitSet, Writes};
 use super::rules::merge::Oracle;
 use super::schema::{Rows, Schema};
 use super::translation::{Translator, get_version_index, read_rows};
@@ -109,8 +109,8 @@ pub struct World {
     pub clones: Vec<Replica>,
     pub commit_indexes: HashMap<CommitId, usize>,
     pub engine_commits: BTreeMap<usize, Commit>,
-    /// The commits with a write that is stored as a pair of trees.
-    pub bulk_commits: CommitSet,
+    /// The writes that are stored as a pair of trees.
+    pub bulk_writes: Writes,
     /// Whether the incoming side may be unable to win behind a copy without lineage.
     pub allows_unproved_sources: bool,
     pub statistics: Statistics,
@@ -151,7 +151,7 @@ impl World {
             clones: Vec::new(),
             commit_indexes: HashMap::new(),
             engine_commits: BTreeMap::new(),
-            bulk_commits: CommitSet::default(),
+            bulk_writes: Writes::new(),
             allows_unproved_sources: false,
             statistics: Statistics::new(),
             trace: vec![format!(

@@ -225,10 +225,13 @@ impl Checker {
         conflicts
             .iter()
             .for_each(|it| self.count_event(&format!("conflict: {}", it.kind.as_str())));
-        let is_extra =
-            |it: &Conflict| self.is_guarded(it, commits) || self.is_redirected(it, commits);
+        let is_extra = |it: &Conflict| self.find_excuse(it, commits).is_some();
+        let count_excuse = |it: &Conflict| {
+            let excuse = self.find_excuse(it, commits);
+            excuse.inspect(|it| self.count_event(&format!("excused conflicts for {it}"))).is_some()
+        };
         if expected.conflicts.is_empty() || expected.version > version {
-            return conflicts.iter().all(is_extra);
+            return conflicts.iter().all(count_excuse);
         }
         let list_rows = |it: &Conflict| {
             BTreeSet::from_iter(it.rows.iter().map(|row| self.get_row_name(it.version, row)))
@@ -239,13 +242,45 @@ impl Checker {
         // A conflict that only the engine has can hide the constraints of its version.
         expected.version == version
             && conflicts.iter().all(|it| {
-                expected.conflicts.iter().any(|other| is_match(it, other)) || is_extra(it)
+                expected.conflicts.iter().any(|other| is_match(it, other)) || count_excuse(it)
             })
-            && (conflicts.iter().any(is_extra)
-                || expected
-                    .conflicts
-                    .iter()
-                    .all(|it| conflicts.iter().any(|actual| is_match(actual, it))))
+            && (expected
+                .conflicts
+                .iter()
+                .all(|it| conflicts.iter().any(|actual| is_match(actual, it)))
+                || (conflicts.iter().any(is_extra) && {
+                    self.count_event("excused omissions beside a conflict on such a key");
+                    true
+                }))
+    }
+
+    /// Returns why the engine may report `conflict` although this oracle has none for its rows.
+    fn find_excuse(&self, conflict: &Conflict, commits: &CommitSet) -> Option<&'static str> {
+        self.find_guarded_key(conflict, commits)
+            .or_else(|| self.is_redirected(conflict, commits).then_some("a redirected key"))
+    }
+
+    /// Returns the rows of older versions from which `row` of `version` comes, among `commits` or for the
+    /// author of one of them.
+    fn list_sources(
+        &self,
+        commits: &CommitSet,
+        version: u32,
+        row: RowName,
+    ) -> BTreeSet<(u32, RowName)> {
+        let views = commits.iter().map(|&number| &self.oracle.commits[number].ancestors);
+        let mut sources = BTreeSet::new();
+        for view in views.chain([commits]) {
+            let mut rows = vec![row.clone()];
+            for version in (2..=version).rev() {
+                let state = self.oracle.compute_state(view, version);
+                let lists = rows.iter().filter_map(|row| state.base.sources.get(row));
+                let lists = lists.filter(|_| state.version == version);
+                rows = lists.flatten().map(|source| source.row.clone()).collect();
+                sources.extend(rows.iter().map(|row| (version - 1, row.clone())));
+            }
+        }
+        sources
     }
 
     /// Returns whether a late commit has given a key that `conflict` writes or refers to to another row.
@@ -255,17 +290,21 @@ impl Checker {
         self.oracle.is_redirected(commits, &row, !self.lists_all_redirects)
     }
 
-    /// Returns whether `conflict` concerns a key that `commits` have amended, changed or used for several rows.
+    /// Returns how `commits` have amended, changed or reused a key of `conflict`, if they have.
     /// This oracle has no rules for those. The oracle of `crate::model` has.
-    fn is_guarded(&self, conflict: &Conflict, commits: &CommitSet) -> bool {
+    fn find_guarded_key(&self, conflict: &Conflict, commits: &CommitSet) -> Option<&'static str> {
         let causes = conflict.causes.iter().map(|cause| (cause.version, &cause.row));
         let rows = causes.chain(conflict.rows.iter().map(|row| (conflict.version, row)));
         let names: BTreeSet<_> =
             rows.map(|(version, row)| self.get_row_name(version, row)).collect();
         let state = self.oracle.compute_state(commits, conflict.version.0);
         let is_migrated = names.iter().any(|name| state.base.rows.contains_key(name));
+        let list_sources = || {
+            let row = self.get_row_name(conflict.version, &conflict.rows[0]);
+            self.list_sources(commits, conflict.version.0, row)
+        };
         let commits = commits.iter().map(|&number| &self.oracle.commits[number]);
-        let mut amendments = commits.clone().flat_map(|commit| &commit.amendments);
+        let amendments = commits.clone().flat_map(|commit| &commit.amendments);
         // A removal conflicts with every write that it missed, even if the migrated row is the same.
         let is_written_late = |cause: &WriteTarget| {
             let name = self.get_row_name(cause.version, &cause.row);
@@ -289,13 +328,22 @@ impl Checker {
             })
         };
         let replaces_migrated_row = is_migrated && commits.clone().any(|it| is_inserted(&it));
-        has_late_update
-            || amendments.any(|it| {
-                names.contains(&it.row)
-                    || (conflict.kind == ConflictKind::Existence && it.version < conflict.version.0)
-            })
-            || writes.clone().any(|(_, write)| write.replaces_row)
-            || inserts.count() > 1
-            || replaces_migrated_row
+        let has_amended_source = || {
+            let sources = list_sources();
+            amendments.clone().any(|it| sources.contains(&(it.version, it.row.clone())))
+        };
+        Some(if has_late_update {
+            "a removed row with a late update"
+        } else if amendments.clone().any(|it| names.contains(&it.row)) {
+            "an amended row"
+        } else if writes.clone().any(|(_, write)| write.replaces_row) {
+            "a changed key"
+        } else if inserts.count() > 1 || replaces_migrated_row {
+            "a reused key"
+        } else if conflict.kind == ConflictKind::Existence && has_amended_source() {
+            "a row with an amended source"
+        } else {
+            return None;
+        })
     }
 }

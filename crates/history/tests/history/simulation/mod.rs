@@ -8,6 +8,8 @@ mod checker;
 mod claim;
 mod consequence;
 mod conversion;
+#[cfg(debug_assertions)]
+mod mutations;
 mod remote;
 mod remote_timeline;
 mod replica;
@@ -36,6 +38,16 @@ use crate::fixture::{create_file, create_history, create_upgrade, merge};
 use crate::oracle::CommitSet;
 
 const DEFAULT_SEEDS: &str = "0..2000";
+/// How often each excuse of the oracle applies in the histories of [`DEFAULT_SEEDS`].
+const EXPECTED_EXCUSES: &[(&str, u64)] = &[
+    ("conflicts for a changed key", 1165),
+    ("conflicts for a redirected key", 173),
+    ("conflicts for a removed row with a late update", 194),
+    ("conflicts for a reused key", 690),
+    ("conflicts for a row with an amended source", 12),
+    ("conflicts for an amended row", 18404),
+    ("omissions beside a conflict on such a key", 190),
+];
 const MAX_THREAD_COUNT: usize = 12;
 const ACTION_COUNT: usize = 54;
 const REPLICA_COUNT: usize = 4;
@@ -302,7 +314,18 @@ fn random_histories_match_the_oracle() {
     });
     println!("{statistics:#?}");
     assert!(!has_failed.into_inner(), "a history differs from the oracle");
+    let excuses = statistics
+        .iter()
+        .filter_map(|(event, &count)| Some((event.strip_prefix("excused ")?, count)));
+    let excuses = excuses.collect_vec();
+    if std::env::var("ANABRANCH_HISTORY_SEEDS").is_err() {
+        assert_eq!(excuses, EXPECTED_EXCUSES, "the counts of excuses have changed");
+    }
     if get_seeds().len() >= 500 {
-        assert_eq!(statistics.len(), 30, "the histories do not cover every kind of event");
+        assert_eq!(
+            statistics.len() - excuses.len(),
+            30,
+            "the histories do not cover every kind of event"
+        );
     }
 }

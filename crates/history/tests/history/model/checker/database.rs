@@ -148,6 +148,10 @@ impl Database {
             rows.insert(address, row);
             source.map(|source| dropped.remove(&source));
         }
+        let published_outputs =
+            migration.transform_rows(&schemas[0], &published.list_values(&schemas[0]));
+        let published_sources =
+            BTreeSet::from_iter(published_outputs.iter().filter_map(|it| it.source));
         let published = published.render_rows(&schemas[0]);
         let mut deleted = self.deleted.clone();
         for (address, (row, values)) in dropped {
@@ -162,7 +166,8 @@ impl Database {
             assert!(
                 published.iter().any(|(key, it)| ((*key == address || it.0.tokens == row.tokens)
                     && is_same(it))
-                    || (it.0.table, &it.0.cells) == (row.table, &row.cells)),
+                    || ((it.0.table, &it.0.cells) == (row.table, &row.cells)
+                        && !published_sources.contains(key))),
                 "a late commit lost {address:?} in a migration"
             );
         }

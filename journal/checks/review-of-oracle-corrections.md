@@ -36,4 +36,4 @@ their operations, which include the moves. Both are listed. This is the known is
 | A row that regains its key has not moved | It excludes identical rows, whose ordinals are arbitrary |
 | An acceptance covers the row's older version | It needs an acceptance that is ordered with every write to the row, and exactly one successor |
 
-A pinned history now prints its commands with `--nocapture`. No fault was injected into the engine to measure what the corrected oracles still detect.
+A pinned history now prints its commands with `--nocapture`. [Mutations of the engine](restoring-weakened-checks.md#mutations) have since shown what the corrected oracles still detect.

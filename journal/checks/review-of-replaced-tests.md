@@ -2,7 +2,7 @@
 
 Two models read [the replaced tests](replaced-tests.md) and [the changes for a faster CI](../decisions/ci-duration.md). A third later read every change to an existing test since then, including
 the oracle, the simulation and the two client models. None read tests that it had written, and they ran few of them. None found a passing test that accepts a misplaced write,
-but not every test is as strict as before. This page lists what remains to be made strict again.
+but not every test is as strict as before. This page lists what remains to be made strict again. [A later page](restoring-weakened-checks.md) describes the excuses of the oracles, the resolutions of uncommitted changes and the ten unattended choices, which have been restored.
 
 Only the changes to the Rust oracle have been read, and not its first version. Nobody else has read the new scripts, the Rust tests of the command line, five scripts of two parents,
 two scripts on outages, or the two tests of an undeliverable parent.

@@ -124,6 +124,6 @@ discarded it, so every amended update is now checked. In seed 15095 a move count
 
 ## What it does not compare
 
-The engine may report a conflict that the oracle lacks only under a conservative rule, and each is counted. One case is not generated:
+The engine may report a conflict that the oracle lacks only under a conservative rule, and [the count of each is pinned](../checks/restoring-weakened-checks.md#excuses-of-the-oracles). One case is not generated:
 a branch that takes a cleanup before `main` has merged it, which the engine checks only at that merge. A choice that
 accepts a dropped row is run, but not continued.

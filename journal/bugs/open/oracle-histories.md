@@ -31,6 +31,7 @@ Of seven histories that the oracle stopped and the engine merged, two were bugs 
   ended hostile 10645. A clone has no such record, because it does not check its own reverts against late commits.
 - **False conflicts.** Most are losses in a migration, which only a reordered log reports. Those of the others that were read follow a late delete or key change among identical `KEEP` rows. In resolutions seed 17702 two equal
   updates conflict although only one read the cell, which is not diagnosed. The fresh ones were not read.
+  In hostile 176, which [a wide excuse had hidden](../../checks/restoring-weakened-checks.md#excuses-of-the-oracles), a reordered log reports that a `REKEY` would drop values of a row.
 
 The 30,000 histories made 101,180 merges that needed a choice. The conservative rules added these conflicts: 1,672 for a dropped row, 172 for a late key redirect, 32 for a bulk write, 16 for a reused source and
 16 for a computed reference.

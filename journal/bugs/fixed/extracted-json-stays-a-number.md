@@ -22,7 +22,7 @@ A constraint is not refused. A comparison of two results of `->>`, or with a col
 ## Attempts that failed
 
 The first version passed the scripts, and the new generator then found 19 wrong answers in 2,500 statements. The type of `nullif($1, '')` or of a `CASE` does not show that it is text, so the conversion now looks at each
-alternative. Storing `nullif` of two results converted only the first. Those that compared two results of `->>` are the listed difference, which the grammar now omits.
+alternative. Storing `nullif` of two results converted only the first. Those that compared two results of `->>` are the listed difference, which the grammar now omits. Converting only the result of a grouped query let `true` and `1` form one group with an arbitrary text, so the key of the group is converted too.
 
 ## Cost
 

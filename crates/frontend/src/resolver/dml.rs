@@ -15,7 +15,7 @@ use super::query::{list_column_values, resolve_limit, resolve_stored_query};
 use super::resolve_default;
 use super::select::{SortKeys, resolve_results};
 use crate::syntax::{self, DmlAction, ExpressionKind as Syntax, Name};
-use crate::typing::convert_stored_value;
+use crate::typing::{convert_group_keys, convert_stored_value};
 use crate::{
     Arm, DmlVerb, Expression, ExpressionKind, Item, Join, Mutation, Operator, Output, Query,
     Result, Select, Source, StatementError, SubqueryKind, TableRows, Upsert, ValueType,
@@ -139,6 +139,7 @@ impl Target<'_> {
                 convert_stored_value(&mut context.inference, value, column_type)?;
             }
         }
+        convert_group_keys(&context.inference, &mut query)?;
         Ok(query)
     }
 

@@ -9,8 +9,8 @@ use super::expression::{resolve_expression, resolve_expressions};
 use super::select::{SortKeys, resolve_select};
 use crate::limits::{MAX_LIST_LENGTH, check_limit};
 use crate::typing::{
-    check_set_operands, collate_json_values, convert_json_position, convert_set_operands,
-    unify_alternatives,
+    check_set_operands, collate_json_values, convert_group_keys, convert_json_position,
+    convert_set_operands, unify_alternatives,
 };
 use crate::{Arm, CompoundOperator, Expression, Query, Result, StatementError, syntax};
 
@@ -66,6 +66,7 @@ fn resolve_arms(
                     collate_json_values(&context.inference, list_column_values(&mut query, index))?;
                 }
             }
+            convert_group_keys(&context.inference, &mut query)?;
         }
         query.order_by = sort_keys.into_terms()?;
         context.inference.record_compound_sort_keys(&query);

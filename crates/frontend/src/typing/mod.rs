@@ -21,7 +21,7 @@ pub(crate) use operations::create_operation;
 pub use postgresql::TextRole;
 pub(crate) use postgresql::{
     ANY_FUNCTION, ARRAY_QUERY_FUNCTION, EXTRACT_FUNCTION, INTERVAL_TYPE, JSON_OPERATORS,
-    SUBSCRIPTS_FUNCTION, add_affinity, collate_json_values, convert_json_key,
+    SUBSCRIPTS_FUNCTION, add_affinity, collate_json_values, convert_group_keys, convert_json_key,
     convert_json_position, convert_json_results, convert_set_operands, convert_stored_value,
     create_arrays_item, create_lateral_item,
 };

@@ -322,3 +322,37 @@ fn new_view_is_refused_where_its_extracted_value_would_miss_equal_text() {
         compile_view(&template.replace('#', "(m ->> 'n')::text")).unwrap();
     }
 }
+
+#[test]
+fn stored_extracted_text_is_also_the_key_of_its_group() {
+    for key in ["1", "m ->> 'v'"] {
+        let insert = format!("INSERT INTO counts SELECT m ->> 'v', count(*) FROM d GROUP BY {key}");
+        for is_migration in [false, true] {
+            let mut database = Database::new(
+                "CREATE TABLE d (id INTEGER PRIMARY KEY, m JSON); CREATE TABLE counts (v TEXT PRIMARY KEY, n INTEGER)",
+            );
+            database.execute(
+                r#"INSERT INTO d VALUES (1, '{"v": true}'), (2, '{"v": 1}'), (3, '{"v": "1"}')"#,
+            );
+            if is_migration {
+                let snapshot = &mut database.transaction.snapshot;
+                let file = MigrationFile {
+                    version: SchemaVersion(2),
+                    name: String::new(),
+                    text: insert.clone(),
+                };
+                let (_, plan) =
+                    Plan::compile_in_dialect(&snapshot.schema, &file, Dialect::Translated).unwrap();
+                *snapshot = plan
+                    .run(&BulkContext::new(&database.nodes), snapshot)
+                    .unwrap()
+                    .get_output(&plan);
+            } else {
+                database.execute(&insert);
+            }
+            let counts =
+                database.query("SELECT group_concat(v || ':' || n ORDER BY v) FROM counts");
+            assert_eq!(counts, "1:2,true:1", "{insert}, is_migration: {is_migration}");
+        }
+    }
+}

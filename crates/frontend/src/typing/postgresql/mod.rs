@@ -25,7 +25,7 @@ pub(crate) use json::{
     collate_json_values, convert_json_key, convert_json_position, convert_json_results,
 };
 pub(crate) use json_functions::JSON_OPERATORS;
-pub(crate) use spelling::{convert_set_operands, convert_stored_value};
+pub(crate) use spelling::{convert_group_keys, convert_set_operands, convert_stored_value};
 pub(super) use times::infer_field_arithmetic;
 pub(crate) use times::{EXTRACT_FUNCTION, INTERVAL_TYPE};
 

@@ -12,8 +12,8 @@ use crate::resolver::list_column_values;
 use crate::typing::parameters::{can_yield_operand, list_result_values};
 use crate::typing::{Inference, ValueType};
 use crate::{
-    CHECK_CAST_FUNCTION, EXTRACTED_TEXT_CAST, Expression, ExpressionKind, Operator, Query, Result,
-    SubqueryKind,
+    Arm, CHECK_CAST_FUNCTION, EXTRACTED_TEXT_CAST, Expression, ExpressionKind, Operator, Query,
+    Result, SubqueryKind,
 };
 
 /// Returns whether `value` can be SQLite's value of `->>` on a JSON column, which is 1 for `true`.
@@ -100,6 +100,29 @@ pub(crate) fn convert_set_operands(
         return Ok(());
     }
     values.into_iter().try_for_each(|value| require_extracted_text(inference, value))
+}
+
+/// Makes each `GROUP BY` term of `query` text whose result column has become text. Otherwise `true` and `1`
+/// would form one group, whose text is that of an arbitrary row.
+pub(crate) fn convert_group_keys(inference: &Inference, query: &mut Query) -> Result<()> {
+    for arm in query.arms.iter_mut().filter(|_| inference.role.spells_values()) {
+        let Arm::Select(select) = arm else { continue };
+        for key in select.group_by.iter_mut().filter(|key| is_extracted_value(key)) {
+            if let ExpressionKind::Alias { select: id, index } = key.kind
+                && id == select.id
+            {
+                let result = &select.results[index].expression;
+                (key.value_type, key.operands) = (result.value_type, vec![result.clone()]);
+                continue;
+            }
+            let mut text = key.clone();
+            require_extracted_text(inference, &mut text)?;
+            if select.results.iter().any(|result| result.expression == text) {
+                *key = text;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Converts the arguments of `nullif(value, other)`.

@@ -29,7 +29,7 @@ made the stored schema depend on the comparison, which a later release may refin
 - A file that 0.2.0 has published must be recognized. `migrate --from` looks for its hash on the remote, in the remote's last reply and on the clone's other branches. If
   all miss it, the clone has another migration under that number, which the next sync reports.
 - A new file is compiled once or twice more.
-- Case folding in `ILIKE` follows the Unicode tables of the Rust release, as `REGEXP` already follows those of its crate.
+- `REGEXP` follows the Unicode tables of its crate, which the lock file pins. `ILIKE` has [its own table](../bugs/fixed/ilike-depends-on-compiler.md).
 
 ## Views
 

@@ -2,6 +2,7 @@
 
 mod arrays;
 mod json;
+mod lowercase;
 mod times;
 
 use std::cmp::Ordering;
@@ -121,7 +122,7 @@ fn format_value(call: &Call<'_>, value: Value) -> Result<Value, SqlError> {
 /// Each character stays one character, so that `_` in a pattern matches it.
 fn fold_case(value: Value) -> Value {
     let Value::Text(text) = value else { return value };
-    Value::Text(text.chars().filter_map(|it| it.to_lowercase().next()).collect())
+    Value::Text(text.chars().map(lowercase::to_lowercase).collect())
 }
 
 fn match_posix_pattern(call: &Call<'_>, pattern: Value) -> Result<Value, SqlError> {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use anabranch_frontend::{KEY_COLUMN, quote_identifier};
+use anabranch_frontend::{KEY_COLUMN, TextRole, quote_identifier};
 use anabranch_table::{
     ChildEffect, ChildValue, ColumnId, ColumnType, ForeignKey, ParentEvent, TableId, TableSchema,
 };
@@ -37,13 +37,17 @@ impl Compiler {
             self.list_children(parent.id).into_iter().partition(is_recursive);
         if !recursive_keys.is_empty() {
             let keys = recursive_keys.iter().map(|(_, key)| key).collect();
-            let clauses = format!("WHERE {}", format_descendant_condition(&parent, keys));
+            let clauses =
+                format!("WHERE {}", format_descendant_condition(&parent, keys, self.get_role()));
             self.delete_rows(&self.create_deletion(&parent, &clauses)?)?;
             self.reject_restricted_children(&parent)?;
         }
         for (child, key) in other_keys {
             let child = self.get_table(child)?;
-            let clauses = format!("WHERE {}", format_orphan_condition(&child, &parent, &key));
+            let clauses = format!(
+                "WHERE {}",
+                format_orphan_condition(&child, &parent, &key, self.get_role())
+            );
             self.apply_effect(&child, &key, ParentEvent::Delete, &clauses, "")?;
         }
         Ok(())
@@ -82,7 +86,8 @@ impl Compiler {
                 "foreign key {} of {} has ON DELETE RESTRICT, and its row of {} is deleted",
                 key.name, child.name, parent.name
             );
-            self.reject_rows(&child, &format_orphan_condition(&child, parent, &key), message)?;
+            let condition = format_orphan_condition(&child, parent, &key, self.get_role());
+            self.reject_rows(&child, &condition, message)?;
         }
         Ok(())
     }
@@ -264,28 +269,49 @@ pub(super) fn list_qualified_columns(
 }
 
 /// Returns the condition that a row of `child` refers to the row `anabranch_parent`.
-fn format_match(child: &TableSchema, parent: &TableSchema, key: &ForeignKey) -> String {
+fn format_match(
+    child: &TableSchema,
+    parent: &TableSchema,
+    key: &ForeignKey,
+    role: TextRole,
+) -> String {
     let columns = list_qualified_columns(&quote_identifier(&child.name), child, &key.columns);
     let parent_columns = list_qualified_columns("anabranch_parent", parent, &key.parent_columns);
-    join_terms(
-        parent_columns.iter().zip(&columns).map(|(left, right)| format!("{left} = {right}")),
-        " AND ",
-    )
+    let types =
+        child.get_column_indexes(&key.columns).map(|index| child.columns[index].column_type);
+    let terms =
+        parent_columns.iter().zip(&columns).zip(types).map(|((left, right), column_type)| {
+            // Keys compare by their text, but `=` in dialect 2 compares JSON by its value.
+            match column_type == ColumnType::Json && role != TextRole::Untranslated {
+                true => format!("CAST({left} AS TEXT) = CAST({right} AS TEXT)"),
+                false => format!("{left} = {right}"),
+            }
+        });
+    join_terms(terms, " AND ")
 }
 
 /// Returns the condition that a row of `child` refers to an absent row.
-fn format_orphan_condition(child: &TableSchema, parent: &TableSchema, key: &ForeignKey) -> String {
+fn format_orphan_condition(
+    child: &TableSchema,
+    parent: &TableSchema,
+    key: &ForeignKey,
+    role: TextRole,
+) -> String {
     let columns = list_qualified_columns(&quote_identifier(&child.name), child, &key.columns);
     let refers = join_terms(columns.iter().map(|column| format!("{column} IS NOT NULL")), " AND ");
     let parent_name = quote_identifier(&parent.name);
     format!(
         "{refers} AND NOT EXISTS (SELECT 1 FROM {parent_name} AS anabranch_parent WHERE {})",
-        format_match(child, parent, key)
+        format_match(child, parent, key, role)
     )
 }
 
 /// Returns the condition that a row is an orphan, or descends from one, through any of `keys`.
-fn format_descendant_condition(table: &TableSchema, keys: Vec<&ForeignKey>) -> String {
+fn format_descendant_condition(
+    table: &TableSchema,
+    keys: Vec<&ForeignKey>,
+    role: TextRole,
+) -> String {
     let name = quote_identifier(&table.name);
     let mut columns: Vec<ColumnId> =
         keys.iter().flat_map(|key| key.parent_columns.clone()).collect();
@@ -296,9 +322,12 @@ fn format_descendant_condition(table: &TableSchema, keys: Vec<&ForeignKey>) -> S
         list_qualified_columns(&name, table, &columns).join(", ")
     );
     let orphans =
-        join_terms(keys.iter().map(|key| format_orphan_condition(table, table, key)), " OR ");
+        join_terms(keys.iter().map(|key| format_orphan_condition(table, table, key, role)), " OR ");
     let children = keys.iter().map(|key| {
-        format!("{select} anabranch_parent JOIN {name} ON {}", format_match(table, table, key))
+        format!(
+            "{select} anabranch_parent JOIN {name} ON {}",
+            format_match(table, table, key, role)
+        )
     });
     // The orphan condition has its own `anabranch_parent`, an alias, which hides the common table.
     format!(

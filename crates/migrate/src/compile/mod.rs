@@ -18,6 +18,7 @@ mod rekey;
 mod rename;
 mod selection;
 mod source_keys;
+mod spelling;
 mod translation;
 mod update;
 mod update_cascade;

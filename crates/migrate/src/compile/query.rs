@@ -17,6 +17,7 @@ use anabranch_table::{
 use super::Compiler;
 use super::omission::collect_names;
 use super::selection::correlate_subqueries;
+use super::spelling::check_spelling;
 use crate::analysis::{Analysis, Reference, Shape, TIE_CAUSE, TIE_HINT, Usage, analyze_query};
 use crate::rules::Rules;
 use crate::step::{Cell, Origin, Producer, Query, Validation};
@@ -37,7 +38,12 @@ impl Compiler {
             result => result?,
         };
         match resolved.action {
-            Action::Mutation(mutation) if mutation.returning.is_none() => Ok(*mutation),
+            Action::Mutation(mutation) if mutation.returning.is_none() => {
+                if is_new_text {
+                    check_spelling(&catalog, sql, &mutation)?;
+                }
+                Ok(*mutation)
+            }
             Action::Mutation(_) => Err(MigrateError::unsupported("RETURNING")),
             Action::Query(_) => Err(MigrateError::unsupported("a query")),
         }

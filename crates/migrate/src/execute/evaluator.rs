@@ -253,8 +253,7 @@ impl<'a> Evaluator<'a> {
         })?;
         match completion {
             Completion::Finished => {}
-            // Repeating a recursion that does not end would only multiply its time.
-            Completion::Failed(error) if batch.len() == 1 || query.is_recursive => {
+            Completion::Failed(error) if batch.len() == 1 => {
                 let rows = if query.is_recursive {
                     Vec::new()
                 } else {
@@ -266,6 +265,11 @@ impl<'a> Evaluator<'a> {
             }
             Completion::Failed(_) | Completion::Interrupted => {
                 drop(results);
+                // Batches differ between runs, so only the failure of a single row counts. If all rows share a
+                // recursion that does not end, the first one shows that without a bisection.
+                let is_probed = query.is_recursive && matches!(completion, Completion::Failed(_));
+                let (probe, batch) = batch.split_at(usize::from(is_probed));
+                self.evaluate_batch(query, probe, is_contiguous, sink)?;
                 let (left, right) = batch.split_at(batch.len() / 2);
                 self.evaluate_batch(query, left, is_contiguous, sink)?;
                 return self.evaluate_batch(query, right, is_contiguous, sink);

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A DELETE in a migration cascades through a foreign key of type JSON as it does in `sql`, where keys compare by their text.
-# Cause: the generated cascade is resolved in dialect 2, in which `=` compares JSON by value, and no step verifies the key afterwards.
 . "$(dirname "$0")/../common.sh"
 other_key='{"b":2,"a":1}'
 [ -z "${CONTROL:-}" ] || other_key='{"b":3,"a":1}'

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A clone reproduces every migration that the remote has published, so it prints no warning that it copied the version.
-# Cause: the instruction limit of a recursive query applies to each batch of source rows, and a propagation has other batches than a bulk run.
 . "$(dirname "$0")/../common.sh"
 # Each row takes more than half of the limit of 100 million instructions.
 create_database "CREATE TABLE jobs (id INTEGER PRIMARY KEY, size INTEGER, total INTEGER)" "INSERT INTO jobs VALUES (1, 3500000, NULL)" a b

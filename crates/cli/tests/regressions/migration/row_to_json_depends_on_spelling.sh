@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Two clones with equal rows and equal chain hashes have equal rows after a migration, or the migration is refused.
-# Cause: row_to_json, to_json and json_agg of a FROM item write the spelling of column names into rows, and the chain hash ignores it.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, summary JSON)" "INSERT INTO issues VALUES (1, NULL)" a b
 render_migration() { echo "UPDATE issues SET summary = (SELECT row_to_json(r) FROM (SELECT issues.id AS $1) r)"; }

@@ -41,7 +41,10 @@ pub use parser::LOCKING_CLAUSES;
 pub use printer::{
     PrintedQuery, print_metered_query, print_query, print_query_with, print_unpruned_query,
 };
-pub use reads::{Clauses, ColumnReads, find_clause_reads, find_reads, find_value_reads};
+pub use reads::{
+    Clauses, ColumnReads, ResultReads, find_clause_reads, find_reads, find_result_reads,
+    find_value_reads,
+};
 pub use resolver::{
     Action, Catalog, Resolved, SchemaObject, ViewCache, find_occurrences, resolve_check,
     resolve_constant, resolve_default, resolve_query, resolve_statement, resolve_stored_check,

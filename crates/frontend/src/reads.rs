@@ -62,8 +62,33 @@ pub fn find_value_reads(query: &Query) -> ColumnReads {
     collector.into_reads()
 }
 
+/// What some result columns of a query are computed from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ResultReads {
+    /// As [`find_value_reads`] gives them.
+    pub columns: ColumnReads,
+    /// Whether a value comes from an aggregate of a query without GROUP BY.
+    pub has_ungrouped_aggregate: bool,
+}
+
+/// Like [`find_value_reads`], for the result columns with `indexes`.
+pub fn find_result_reads(query: &Query, indexes: &[usize]) -> ResultReads {
+    let mut all = Collector { ignores_selection: true, ..Collector::default() };
+    all.add_selection(query);
+    all.visit_pending();
+    let mut collector =
+        Collector { ignores_selection: true, sources: all.sources, ..Collector::default() };
+    indexes.iter().for_each(|&index| collector.add_result(query, index));
+    collector.visit_pending();
+    let has_ungrouped_aggregate = collector.has_ungrouped_query && collector.has_aggregate_call;
+    ResultReads { columns: collector.reads, has_ungrouped_aggregate }
+}
+
 #[derive(Default)]
 struct Collector<'q> {
+    /// Whether a result of an aggregate query without GROUP BY was visited.
+    has_ungrouped_query: bool,
+    has_aggregate_call: bool,
     ignores_selection: bool,
     reads: ColumnReads,
     sources: BTreeMap<NodeId, &'q Source>,
@@ -82,6 +107,8 @@ impl<'q> Collector<'q> {
 
     fn visit_pending(&mut self) {
         while let Some(expression) = self.pending.pop() {
+            self.has_aggregate_call |=
+                matches!(&expression.kind, ExpressionKind::Call(call) if call.is_aggregate);
             match &expression.kind {
                 ExpressionKind::Column(column) => self.add_column(*column),
                 ExpressionKind::Subquery(SubqueryKind::Exists, query) => self.add_selection(query),
@@ -131,7 +158,10 @@ impl<'q> Collector<'q> {
     fn add_result(&mut self, query: &'q Query, index: usize) {
         for arm in &query.arms {
             match arm {
-                Arm::Select(select) => self.pending.push(&select.results[index].expression),
+                Arm::Select(select) => {
+                    self.has_ungrouped_query |= select.is_aggregate && select.group_by.is_empty();
+                    self.pending.push(&select.results[index].expression);
+                }
                 Arm::Values(rows) => self.pending.extend(rows.iter().map(|row| &row[index])),
             }
         }

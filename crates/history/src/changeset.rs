@@ -280,7 +280,8 @@ pub struct RowWrite {
     pub delta: RowDelta,
     /// How the write was made.
     pub kind: WriteKind,
-    /// The written columns that the statement also read, as in `n = n + 1`. A write of an earlier
+    /// The written columns that the statement also read, as in `n = n + 1`. An insert whose key or
+    /// values came from a read also has a key column, and joins no other such insert. A write of an earlier
     /// release can also have [`ReadColumns::PSEUDOCOLUMNS`], and a cascaded delete the referring columns.
     pub relative_columns: Vec<ColumnId>,
     /// In a claim of release 0.1.0, the columns that its WHERE clause read. Otherwise empty.
@@ -309,14 +310,17 @@ impl RowWrite {
         }
     }
 
-    /// Returns those of `read_columns` to which this write gives a value, without the key columns.
+    /// Returns those of `read_columns` to which this write gives a value, without the key columns. An
+    /// insert by a statement keeps those, because they mark it as computed.
     pub(crate) fn select_relative_columns(
         &self,
         table: &TableSchema,
         read_columns: &[ColumnId],
     ) -> Vec<ColumnId> {
         let mut columns = self.delta.select_written_columns(read_columns);
-        columns.retain(|column| !table.primary_key.contains(column));
+        if self.kind != WriteKind::Edit || !matches!(self.delta, RowDelta::Insert(_)) {
+            columns.retain(|column| !table.primary_key.contains(column));
+        }
         columns
     }
 

@@ -197,6 +197,13 @@ impl Engine {
         if let (PlanAction::Query(_), Some(reads)) = (&plan.action, &mut statement_reads) {
             reads.record_key_scans(&transaction.snapshot.schema);
         }
+        let returning = match &plan.action {
+            PlanAction::Query(query) => Some(query),
+            PlanAction::Dml(plan) => plan.returning.as_ref(),
+        };
+        if let Some((query, reads)) = returning.zip(statement_reads.as_mut()) {
+            reads.record_returned_columns(&query.info.reads);
+        }
         if let Some(last_reads) = &mut transaction.last_reads {
             *last_reads = statement_reads.clone().unwrap_or_default();
         }

@@ -28,6 +28,9 @@ pub struct ReadColumns {
 }
 
 impl ReadColumns {
+    /// Marks a row whose key came from a read or from an update. No column has this ID, and no commit.
+    pub const COMPUTED_KEY: ColumnId = ColumnId(u32::MAX - 7);
+
     /// Returns whether no column was read.
     pub fn is_empty(&self) -> bool {
         self.filter.is_empty() && self.assignment.is_empty()

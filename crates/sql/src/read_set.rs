@@ -169,6 +169,8 @@ pub struct ReadSet {
     pub assigned_cells: Option<BTreeMap<RowId, BTreeSet<ColumnId>>>,
     /// The scans by which queries have read the last primary key column of a table, if it is an integer.
     key_scans: BTreeMap<TableId, TableReads>,
+    /// The columns on which the rows that the client has received depend.
+    pub(crate) returned_columns: BTreeSet<(TableId, ColumnId)>,
 }
 
 impl ReadSet {
@@ -185,6 +187,13 @@ impl ReadSet {
     pub fn record_whole_rows(&mut self, table: &TableSchema, prefix: &[u8]) {
         let scan = Scan::from_prefix(prefix, table.columns.iter().map(|column| column.id));
         self.tables.entry(table.id).or_default().add_scan(scan);
+    }
+
+    /// Records that the client receives rows that depend on `columns`.
+    pub(crate) fn record_returned_columns(&mut self, columns: &ColumnReads) {
+        for (&table, columns) in columns {
+            self.returned_columns.extend(columns.iter().map(|&column| (table, column)));
+        }
     }
 
     /// Records that a query made these reads, so that its client can compute keys from them.
@@ -222,6 +231,7 @@ impl ReadSet {
 
     /// Adds the reads of `other`.
     pub(crate) fn merge(&mut self, other: Self) {
+        self.returned_columns.extend(other.returned_columns);
         for (table, added) in other.key_scans {
             let reads = self.key_scans.entry(table).or_default();
             added.scans.into_iter().for_each(|scan| reads.add_scan(scan));

@@ -23,7 +23,8 @@ receives the same statements, and the rules require two rows for one meaning and
 
 ## Attempts that failed
 
-None.
+Counting every plain `INSERT` with an integer key as computed makes the case a conflict, but a choice between two equal seeds then discards one side's
+children, updates and increments. See [the decision](../../decisions/computed-inserts.md#plain-inserts-with-integer-keys).
 
 ## Cost
 

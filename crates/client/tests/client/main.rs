@@ -7,6 +7,7 @@ mod backups;
 mod branches;
 mod claims;
 mod commit_modes;
+mod computed_inserts;
 mod concurrent_references;
 mod conflicts;
 mod copied_rows;

@@ -14,6 +14,8 @@ pub(crate) struct DecodedWrite {
     pub write: RowWrite,
     /// Whether the write is a part of a bulk write.
     pub is_bulk: bool,
+    /// Whether this is an insert whose key or values came from a read. Two of them are two rows.
+    pub is_computed_insert: bool,
     /// The inserted or deleted row.
     row: Option<Row>,
 }
@@ -32,7 +34,11 @@ impl DecodedWrite {
             _ => write.get_inserted_bytes(),
         };
         let row = encoded_row.map(|row| table.decode_row(&write.key, row)).transpose()?;
-        Ok(Self { stamp, write, is_bulk, row })
+        // A write without metadata is of an earlier release, in which read key columns mark a key change.
+        let is_computed_insert = matches!(write.delta, RowDelta::Insert(_))
+            && write.metadata.is_some()
+            && write.relative_columns.iter().any(|id| table.primary_key.contains(id));
+        Ok(Self { stamp, write, is_bulk, is_computed_insert, row })
     }
 
     pub fn is_delete(&self) -> bool {

@@ -233,9 +233,18 @@ impl RowWrite {
     }
 }
 
-/// Returns the non-key columns of `table` among `read`.
+/// Returns the non-key columns of `table` among `read`, and the last key column if an insert with these reads
+/// is computed: if its key came from a read, or if a cell without a merge rule was read.
 fn list_columns(table: &TableSchema, read: &ReadColumns) -> Vec<ColumnId> {
     let is_cell =
         |id: &ColumnId| table.get_column(*id).is_some() && !table.primary_key.contains(id);
-    read.filter.union(&read.assignment).copied().filter(is_cell).collect()
+    let mut columns = read.filter.union(&read.assignment).copied().filter(is_cell).collect_vec();
+    let has_no_rule =
+        |id: &ColumnId| table.get_column(*id).is_some_and(|it| it.merge_rule.is_none());
+    // The log has the key column itself if it was replayed from a commit.
+    let is_key = |id: &ColumnId| *id == ReadColumns::COMPUTED_KEY || table.primary_key.contains(id);
+    if columns.iter().any(has_no_rule) || read.assignment.iter().any(is_key) {
+        columns.extend(table.primary_key.last());
+    }
+    columns
 }

@@ -44,7 +44,7 @@ pub(super) struct Moves {
 struct Move {
     insert: CommitId,
     retraction: RestoredWrite,
-    /// `None` if the table stores equal rows once, and has this one under another key.
+    /// `None` only in a stopped merge of an earlier release, for a row that the table has under another key.
     copy: Option<RowWrite>,
 }
 
@@ -360,12 +360,19 @@ impl InsertMover<'_> {
                 });
             }
             let copy = match holders.first() {
-                None => Some(self.create_copy(table, key, insert, first_uuid)?),
-                Some((_, holder)) if adds_nothing(table, holder, row) => None,
+                None => self.create_copy(table, key, insert, first_uuid)?,
+                // Without a write of its own there, the row would vanish with a revert of the holder.
+                Some((holder_key, holder))
+                    if !insert.is_computed_insert && adds_nothing(table, holder, row) =>
+                {
+                    let base = BaseView::new(history, merged, key.version, table)?;
+                    create_copy_write(table, key, insert, (holder_key.clone(), holder))
+                        .with_observed_base(&base)?
+                }
                 Some(_) => continue,
             };
             let retraction = RestoredWrite::new(insert, key, AmendmentKind::Retract);
-            return Ok(Some(Move { insert: insert.stamp.id, retraction, copy }));
+            return Ok(Some(Move { insert: insert.stamp.id, retraction, copy: Some(copy) }));
         }
         Ok(None)
     }
@@ -409,12 +416,22 @@ impl InsertMover<'_> {
         if let Some(index) = table.get_content_key_index() {
             cells[index] = Value::Uuid(add_ordinal(first_uuid, ordinal));
         }
-        Ok(RowWrite {
-            kind: WriteKind::Copy(insert.get_copy_identity(&former.row)),
-            original_key: Some(former.row.key.clone()),
-            metadata: Some(WriteMetadata { lacks_parents: true, ..WriteMetadata::default() }),
-            ..RowWrite::from_delta(row.key, RowDelta::Insert(table.encode_row(&cells)))
-        })
+        Ok(create_copy_write(table, former, insert, (row.key, &cells)))
+    }
+}
+
+/// Returns the write that repeats `insert`, which is to `former`, as `row` under `key`.
+fn create_copy_write(
+    table: &TableSchema,
+    former: &WriteTarget,
+    insert: &DecodedWrite,
+    (key, row): (Key, &Row),
+) -> RowWrite {
+    RowWrite {
+        kind: WriteKind::Copy(insert.get_copy_identity(&former.row)),
+        original_key: Some(former.row.key.clone()),
+        metadata: Some(WriteMetadata { lacks_parents: true, ..WriteMetadata::default() }),
+        ..RowWrite::from_delta(key, RowDelta::Insert(table.encode_row(row)))
     }
 }
 

@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use anabranch_table::{HiddenKeyGenerator, Key, KeyDeriver, MergeRule, Row, Value};
 use anabranch_tree::BulkContext;
 
+use super::computed_keys::{KeyOrigin, has_read_counter};
 use super::plan::{DmlPlan, UpsertUpdate};
 use super::row_writer::{RowWriter, UniqueConflict, assign_cells};
 use crate::sqlite::Connection;
@@ -31,7 +32,15 @@ pub(crate) fn execute_dml(
         sink.begin(&returning.info.columns)?;
     }
     let mut has_stored_chunks = false;
+    let has_computed_keys = match plan.key_origin {
+        KeyOrigin::Identity => false,
+        KeyOrigin::Client => transaction.read_set.as_ref().is_some_and(|reads| {
+            has_read_counter(connection.schema(), &plan.table, reads, &transaction.reads)
+        }),
+        KeyOrigin::Sequence => true,
+    };
     let mut executor = Executor {
+        has_computed_keys,
         plan,
         parameters,
         sink,
@@ -78,6 +87,7 @@ struct Executor<'a> {
     writer: RowWriter<'a>,
     deriver: Option<KeyDeriver>,
     hidden_keys: HiddenKeyGenerator,
+    has_computed_keys: bool,
     changed_row_count: u64,
 }
 
@@ -130,6 +140,12 @@ impl Executor<'_> {
             }
         }
         self.report_row(&key, &row, reads)?;
+        if self.has_computed_keys
+            || (self.plan.key_origin == KeyOrigin::Client
+                && self.writer.reads.has_searched_greatest_key(table, &key, &row))
+        {
+            self.writer.reads.record_computed_key(table.id, &key);
+        }
         self.writer.insert_row(table, key, row, replaces_row)
     }
 

@@ -4,6 +4,7 @@
 //! writes. The query's rows are written to a copy of that snapshot, which replaces the original only
 //! if every constraint holds.
 
+mod computed_keys;
 mod executor;
 mod foreign_keys;
 mod increments;

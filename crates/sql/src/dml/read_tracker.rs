@@ -8,6 +8,7 @@ use anabranch_table::{
 };
 use anabranch_tree::NodeStore;
 
+use super::computed_keys::is_reference;
 use crate::sqlite::Context;
 use crate::{
     RangeSet, ReadColumns, ReadLog, ReadSet, Scan, SqlError, TableReads, Transaction, UnchangedRows,
@@ -104,6 +105,23 @@ impl<'a> ReadTracker<'a> {
         self.context.record_reads(table, |reads| reads.record_assignment(key, columns));
     }
 
+    /// Returns whether an earlier query can have computed `key`, the key of the new `row`, from the greatest one.
+    pub(super) fn has_searched_greatest_key(
+        &self,
+        table: &TableSchema,
+        key: &Key,
+        row: &Row,
+    ) -> bool {
+        self.earlier_reads.is_some_and(|reads| reads.has_searched_greater_keys(table, key, row))
+            && table.primary_key.last().is_some_and(|&column| !is_reference(table, column))
+    }
+
+    /// Records that the key of the inserted row `key` came from a read.
+    pub(super) fn record_computed_key(&mut self, table: TableId, key: &Key) {
+        let assignment = BTreeSet::from([ReadColumns::COMPUTED_KEY]);
+        self.log.record_read(table, key, &ReadColumns { assignment, ..ReadColumns::default() });
+    }
+
     /// Records that an update from `before` to `after` moves the row `key` to `new_key`. What was read
     /// of the row moves with it.
     pub(super) fn record_key_update(
@@ -122,6 +140,8 @@ impl<'a> ReadTracker<'a> {
         let (changed, unchanged): (Vec<_>, Vec<_>) =
             self.find_read_columns(table, key, before).into_iter().partition(is_changed);
         read.assignment.extend(changed);
+        // If the row is uncommitted, its net change is an insert under the new key.
+        read.assignment.insert(ReadColumns::COMPUTED_KEY);
         self.log.record_read(table.id, new_key, &read);
         if !unchanged.is_empty() {
             self.record_row(table.id, new_key, &unchanged);

@@ -18,10 +18,11 @@ fn create_database() -> Database {
 /// Returns the logged columns of one row as `filter / assignment`.
 fn get_reads(database: &Database, id: i64) -> String {
     let table = database.get_table("t");
-    let reads = database
+    let mut reads = database
         .transaction
         .reads
         .get_read_columns(&RowId { table: table.id, key: Key::from_values([Value::Integer(id)]) });
+    reads.assignment.remove(&anabranch_sql::ReadColumns::COMPUTED_KEY);
     let get_name = |id| table.get_column_names(&[id]).remove(0);
     let [filter, assignment] = [reads.filter, reads.assignment]
         .map(|ids| Vec::from_iter(ids.into_iter().map(get_name)).join(","));

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Two different rows whose key one statement computed with `max(id) + 1` do not become one, also if their columns have merge rules.
-# Cause: the only trace of a computed key is that its cells count as read, and `select_value` (history/src/merge/cell.rs) ignores
-# reads under a rule.
 # CONTROL=1 leaves out the rule.
 . "$(dirname "$0")/../common.sh"
 [ -n "${CONTROL:-}" ] && rule= || rule="MERGE LATEST"

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Two equal new rows whose key an UPDATE of the same transaction computed with `max(id) + 1` do not become one without a conflict.
-# Cause: `record_key_update` (sql/src/dml/read_tracker.rs) keeps only the reads of changed cells, so the net insert has none.
 # CONTROL=1 computes the key in the INSERT.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE jobs (id INTEGER PRIMARY KEY, kind TEXT)" "INSERT INTO jobs VALUES (1, 'lint')" a b

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Two equal rows whose key the same transaction took from a `MERGE SUM` counter do not become one without a conflict.
-# Cause: an insert counts as computed only if it has read its own table (`ReadTracker::record_write`, sql/src/dml/read_tracker.rs),
-# and the two increments of the counter merge.
 # CONTROL=1 leaves out the counter's merge rule.
 . "$(dirname "$0")/../common.sh"
 [ -n "${CONTROL:-}" ] && rule= || rule="MERGE SUM"

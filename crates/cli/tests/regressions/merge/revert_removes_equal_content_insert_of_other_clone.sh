@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # If two clones insert equal content and one reverts its insert, the other's row remains, also after an edited row has taken its first key.
-# Cause: `find_move` (history/src/resolve/duplicates.rs) retracts the colliding insert without a copy and without listing it if
-# another ordinal has its content. Nothing makes it depend on that row.
 # CONTROL=1 lets clone b pull the edited row first.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE labels (id UUID, name TEXT, CONTENT KEY id FROM (name))" "" a b

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Concurrent upserts that increment a cell without a merge rule conflict, also if one side has incremented it twice.
-# Cause: `CellHeads::merge` (history/src/merge/cell.rs) drops the candidate of an equal insert once the cell has any update,
-# although the insert has read the cell and the update's author lacked it.
 # CONTROL=1 leaves out the second increment of clone a.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE hits (page TEXT PRIMARY KEY, hit_count INTEGER)" "" a b

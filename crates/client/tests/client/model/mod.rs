@@ -23,6 +23,7 @@
 mod action;
 mod commands;
 mod composite_references;
+mod computed_inserts;
 mod decisions;
 mod fixed_histories;
 mod fleet;

@@ -46,6 +46,8 @@ pub(in crate::merge) struct KeyCheck<'a> {
     pub(super) removals: Vec<TargetWrite<'a>>,
     /// The writes in effect whose authors have accepted whatever they had under the key.
     pub(super) resolving_writes: Vec<&'a DecodedWrite>,
+    /// Two concurrent inserts that cannot join because both are computed: the columns that both have read.
+    computed_columns: Option<Vec<ColumnId>>,
     /// The causes of the new violations of each rule.
     causes: BTreeMap<Rule, Vec<WriteTarget>>,
 }
@@ -68,6 +70,7 @@ impl<'a> KeyCheck<'a> {
         Self {
             removals: list_removals(&key_writes),
             resolving_writes: resolving_writes.collect(),
+            computed_columns: None,
             causes: BTreeMap::new(),
             older_histories: Vec::new(),
             rows,
@@ -131,7 +134,33 @@ impl<'a> KeyCheck<'a> {
                 self.report(Violation::new(rule, pair.map(Witness::from)))?;
             }
         }
+        let computed = newest.iter().copied().filter(|it| it.write.is_computed_insert);
+        for (first, second) in computed.tuple_windows() {
+            self.record_computed_inserts([first.write, second.write]);
+            self.report(Violation::new(Rule::DifferentRows, [first.into(), second.into()]))?;
+        }
         Ok(())
+    }
+
+    /// Notes for the conflict's description that both of the concurrent `inserts` are computed.
+    pub(super) fn record_computed_inserts(&mut self, inserts: [&DecodedWrite; 2]) {
+        let [first, second] = inserts.map(|it| &it.write.relative_columns);
+        let columns = first.iter().copied().filter(|id| second.contains(id));
+        self.computed_columns.get_or_insert_default().extend(columns);
+    }
+
+    /// Returns the indexes of the cells in which two computed inserts conflict: those without a merge rule
+    /// that both have read or, if only the key is computed, all.
+    fn list_computed_cells(&self) -> Vec<usize> {
+        let (Some(read), columns) = (&self.computed_columns, &self.table.columns) else {
+            return Vec::new();
+        };
+        let cells = (0..columns.len()).filter(|&it| !self.table.is_key_column(it)).collect_vec();
+        let is_read = |&index: &usize| {
+            columns[index].merge_rule.is_none() && read.contains(&columns[index].id)
+        };
+        let read_cells = cells.iter().copied().filter(is_read).collect_vec();
+        if read_cells.is_empty() { cells } else { read_cells }
     }
 
     fn are_compatible(&self, first: TargetWrite, second: TargetWrite) -> Result<bool> {
@@ -307,7 +336,12 @@ impl<'a> KeyCheck<'a> {
         let joined = self.base.filter(|_| newest.iter().any(|it| !it.write.has_base_row()));
         let pairs = inserted.chain(joined.map(|(row, _)| row)).tuple_windows();
         let indexes = pairs.flat_map(|(left, right)| self.list_different_columns(left, right));
-        let columns = indexes.sorted().dedup().map(|index| self.table.columns[index].name.clone());
+        let mut indexes = indexes.sorted().dedup().collect_vec();
+        let is_computed = indexes.is_empty() && self.computed_columns.is_some();
+        if is_computed {
+            indexes = self.list_computed_cells();
+        }
+        let columns = indexes.into_iter().map(|index| self.table.columns[index].name.clone());
         let columns = columns.filter(|_| rule == Rule::DifferentRows).collect_vec();
         let has_reinsert = newest.iter().any(|it| !it.write.is_delete());
         let (kind, reason) = match rule {
@@ -315,9 +349,10 @@ impl<'a> KeyCheck<'a> {
             Rule::DisputedKey => (ConflictKind::Existence, DISPUTED_KEY_REASON.into()),
             Rule::DifferentRows if !columns.is_empty() => {
                 let names = columns.join(", ");
+                let cause = if is_computed { " from what each side had read" } else { "" };
                 (
                     ConflictKind::Cell,
-                    format!("was inserted twice, with concurrent writes to {names}"),
+                    format!("was inserted twice{cause}, with concurrent writes to {names}"),
                 )
             }
             Rule::DifferentRows => (ConflictKind::Existence, DIFFERENT_ROWS_REASON.into()),

@@ -201,6 +201,10 @@ impl<'a> KeyCheck<'a> {
         for older in base_path {
             for insert in older.history.list_newest_key_writes() {
                 has_insert = true;
+                if write.write.is_computed_insert && insert.write.is_computed_insert {
+                    self.record_computed_inserts([write.write, insert.write]);
+                    can_join = false;
+                }
                 can_join &= older.key.row.table == self.table.id
                     && !insert.write.is_key_change()
                     && !write.get_stamp().includes(insert.get_stamp())

@@ -72,6 +72,7 @@ impl Claim {
                 .assignment
                 .iter()
                 .filter(|id| !ReadColumns::PSEUDOCOLUMNS.contains(id))
+                .filter(|&&id| id != ReadColumns::COMPUTED_KEY)
                 .map(get_number);
             let columns = operands.filter(|column| table.columns[column].rule.is_none());
             let columns = columns.chain(read.filter.iter().map(get_number));

@@ -1,0 +1,153 @@
+//! Two inserts of one key join only if both authors meant one row.
+
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
+
+const SCHEMA: &str = "
+    CREATE TABLE sequences (name TEXT PRIMARY KEY, total INTEGER NOT NULL MERGE SUM, top INTEGER MERGE MAX);
+    CREATE TABLE jobs (id INTEGER PRIMARY KEY, kind TEXT);
+    CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT MERGE LATEST);
+    CREATE TABLE tickets (id INTEGER PRIMARY KEY);
+    CREATE TABLE grants (job INTEGER REFERENCES jobs, role TEXT, PRIMARY KEY (job, role));
+    CREATE TABLE hits (page TEXT PRIMARY KEY, plain INTEGER, total INTEGER DEFAULT 0 MERGE SUM)";
+
+const ROWS: &str =
+    "INSERT INTO sequences VALUES ('jobs', 1, 1); INSERT INTO jobs VALUES (1, 'lint');
+    INSERT INTO notes VALUES (1, 'first'); INSERT INTO tickets VALUES (1)";
+
+const INCREMENT: &str =
+    "INSERT INTO hits VALUES ('home', 1, 0) ON CONFLICT DO UPDATE SET plain = plain + 1";
+
+const ADVANCE: &str = "UPDATE sequences SET total = total + 1";
+
+#[test]
+fn equal_inserts_with_computed_keys_conflict() {
+    for sql in [
+        &format!("{ADVANCE}; INSERT INTO jobs SELECT total, 'build' FROM sequences"),
+        &format!("INSERT INTO jobs SELECT total + 1, 'build' FROM sequences; {ADVANCE}"),
+        &format!("{ADVANCE} RETURNING total; INSERT INTO jobs VALUES (2, 'build')"),
+        &format!("SELECT total FROM sequences; INSERT INTO jobs VALUES (2, 'build'); {ADVANCE}"),
+        &format!("{ADVANCE}; INSERT INTO hits (page) SELECT 'page ' || total FROM sequences"),
+        &format!("{ADVANCE} RETURNING total; INSERT INTO hits (page) VALUES ('page 2')"),
+        "UPDATE sequences SET top = top + 1; REPLACE INTO jobs VALUES ((SELECT top FROM sequences), 'build')",
+        "INSERT INTO jobs VALUES (-1, 'build'); UPDATE jobs SET id = (SELECT max(id) + 1 FROM jobs) WHERE id = -1",
+        "INSERT INTO jobs SELECT max(id) + 1, 'build' FROM tickets",
+        "INSERT INTO notes SELECT max(id) + 1, 'second' FROM notes",
+        "INSERT INTO tickets SELECT max(id) + 1 FROM tickets",
+        "INSERT INTO tickets SELECT count(*) + 1 FROM tickets",
+        "SELECT max(id) FROM tickets; INSERT INTO tickets VALUES (2)",
+        "SELECT max(id) FROM notes; INSERT INTO notes VALUES (2, 'second')",
+    ] {
+        let script = format!("a push {sql}\nb commit {sql}\nb sync => conflict\nb choose theirs");
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn inserts_of_one_row_join() {
+    for sql in [
+        "INSERT INTO jobs VALUES (2, 'build')",
+        &format!("{ADVANCE}; INSERT INTO jobs VALUES (2, 'build')"),
+        "INSERT OR IGNORE INTO jobs SELECT total + 1, 'build' FROM sequences",
+        "INSERT INTO jobs SELECT total + 1, 'build' FROM sequences WHERE true ON CONFLICT DO NOTHING",
+        "INSERT INTO jobs SELECT total + 1, 'build' FROM sequences
+           WHERE NOT EXISTS (SELECT 1 FROM jobs WHERE kind = 'build')",
+        "INSERT INTO jobs SELECT id + 100, body FROM notes",
+        "INSERT INTO jobs SELECT DISTINCT total + 1, 'build' FROM sequences",
+        "INSERT INTO grants SELECT id, 'admin' FROM jobs",
+        "INSERT INTO hits SELECT 'jobs', count(*), 0 FROM jobs",
+        "INSERT INTO hits SELECT name, total, 0 FROM sequences",
+        "SELECT total FROM sequences; INSERT INTO hits (page) VALUES ('home')",
+        "INSERT INTO hits VALUES ('home', 0, 1) ON CONFLICT DO UPDATE SET total = total + 1",
+        "INSERT INTO hits VALUES ('home', 1, 0) ON CONFLICT DO UPDATE SET plain = excluded.plain",
+    ] {
+        let sql = sql.replace('\n', " ");
+        run_scenario(SCHEMA, ROWS, &format!("a push {sql}\nb commit {sql}\nb sync"));
+    }
+}
+
+#[test]
+fn first_increments_conflict_whatever_follows_them() {
+    let seed =
+        "INSERT OR IGNORE INTO hits VALUES ('home', 0, 0); UPDATE hits SET plain = plain + 1";
+    for sql in [INCREMENT, seed] {
+        for (first_lines, count) in [
+            (format!("a push {sql}\na push {sql}\nb commit {sql}"), 1),
+            (format!("a push {sql}\nb commit {sql}\nb commit {sql}"), 2),
+        ] {
+            let script = format!(
+                "{first_lines}
+                 b sync => conflict
+                 b choose ours
+                 fresh SELECT plain FROM hits => {count}"
+            );
+            run_scenario_with_migrations(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn computed_inserts_conflict_beside_a_plain_one() {
+    let sql = "INSERT INTO tickets SELECT max(id) + 1 FROM tickets";
+    let script = format!(
+        "a commit {sql}\nb commit {sql}\nc commit INSERT INTO tickets VALUES (2)
+         a sync\nc sync\nb sync => conflict"
+    );
+    run_scenario_with_migrations(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn late_computed_insert_conflicts_with_a_newer_one() {
+    let sql = "INSERT INTO notes SELECT max(id) + 1, 'second' FROM notes";
+    let script = format!(
+        "b commit {sql}
+         a publish ALTER TABLE notes ADD COLUMN extra TEXT
+         a push INSERT INTO notes (id, body) SELECT max(id) + 1, 'other' FROM notes
+         b migrate
+         b sync => conflict
+         b choose theirs
+         fresh SELECT body FROM notes ORDER BY id => first, other"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn computed_key_survives_a_reset_and_a_pull() {
+    let sql = "INSERT INTO notes SELECT max(id) + 1, 'from b' FROM notes";
+    let script = format!(
+        "b commit {sql}
+         b reset HEAD~1
+         c push INSERT INTO tickets VALUES (7)
+         b pull
+         b commit
+         a push INSERT INTO notes SELECT max(id) + 1, 'from a' FROM notes
+         b sync => conflict
+         b conflicts => cell
+         b resolve UPDATE notes SET body = 'from a' WHERE id = 2; INSERT INTO notes VALUES (3, 'from b')
+         b sync
+         fresh SELECT body FROM notes ORDER BY id => first, from a, from b"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn bulk_inserts_with_computed_keys_conflict() {
+    let sql = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 10001) \
+        INSERT INTO tickets SELECT total + i FROM n, sequences";
+    run_scenario(SCHEMA, ROWS, &format!("a push {sql}\nb commit {sql}\nb sync => conflict"));
+}
+
+#[test]
+fn equal_content_outlives_the_revert_of_one_of_its_inserts() {
+    let schema = "CREATE TABLE labels (id UUID, name TEXT, CONTENT KEY id FROM (name))";
+    let insert = "INSERT INTO labels (name) VALUES ('bug')";
+    let script = format!(
+        "a commit {insert}
+         a push UPDATE labels SET name = 'defect' WHERE name = 'bug'
+         a push {insert}
+         b push {insert}
+         a revert HEAD
+         a sync
+         fresh SELECT name FROM labels ORDER BY name => bug, defect, other"
+    );
+    run_scenario(schema, "INSERT INTO labels (name) VALUES ('other')", &script);
+}

@@ -21,7 +21,8 @@ restored was already reported as discarded, and is not listed as kept, so nothin
 the amendments of the reference model.
 
 The bound does not apply where a rule reads superseded updates: in a sum, in a `UNIQUE` column, which a reference may name, in
-an operation with further writes, in a row that was deleted or replaced since, and at an older version.
+an operation with further writes, in a row that was deleted or replaced since, and at an older version. Nor does it apply to an update
+that [the remote has in effect](../bugs/fixed/theirs-leaves-pushed-update-discarded.md).
 
 ## What is left
 

@@ -124,8 +124,10 @@ impl Restore {
                 history.list_writes().rev().filter(|it| is_merged(&it.stamp) && stands(it));
             newest.extend(standing.take(MAX_RESTORED_CHAIN_LENGTH));
         }
+        // Other clones may be building on a write that the remote has in effect.
         let stays_discarded = |write: &DecodedWrite| {
             newest.len() == MAX_RESTORED_CHAIN_LENGTH
+                && !history.is_effective(write, |it| sides.has_commit(Side::Theirs, it))
                 && newest.iter().all(|it| it.stamp.descends_from(&write.stamp))
         };
         let (mut writes, mut kept) = (Vec::new(), Vec::new());

@@ -11,17 +11,22 @@ use anabranch_tree::BulkContext;
 use itertools::Itertools;
 
 use crate::analysis::Reference;
-use crate::execute::{Previous, StepExecutor};
+use crate::execute::{GroupKeys, Previous, StepExecutor};
 use crate::plan::apply_state;
 use crate::run::{RunState, StepState};
 use crate::step::{Cell, Operation, Origin, Producer, Regroup, Rewrite, Step};
 use crate::{DataFlow, Result, RetainedCells, SourceSets};
+
+/// [`Passage::prefetch_targets`] follows at most this many rows through a step.
+const MAX_PREFETCHED_ROW_COUNT: usize = 200_000;
 
 /// One run of a migration, as the path that each input row takes.
 pub struct Passage<'a> {
     pub(crate) context: &'a BulkContext,
     pub(crate) data_flow: DataFlow<'a>,
     pub(crate) run: &'a RunState,
+    /// For each of the first steps, what [`Self::prefetch_targets`] has evaluated.
+    pub(crate) group_keys: Vec<GroupKeys>,
 }
 
 /// Which rows a trace follows.
@@ -48,6 +53,58 @@ impl Passage<'_> {
     /// none if `source` is not in the input or is filtered out.
     pub fn find_targets(&self, source: &RowId) -> Result<Vec<RowId>> {
         Ok(self.trace_row(from_ref(source), Scope::Lineage)?.rows)
+    }
+
+    /// Evaluates together the queries that [`Self::find_targets`] would run for each of `sources`. One such
+    /// query can read a whole table, however few rows it selects. This replaces the results of an earlier call.
+    pub fn prefetch_targets(&mut self, sources: &[RowId]) -> Result<()> {
+        self.group_keys.clear();
+        let has_query = |step: &Step| {
+            matches!(step.operation, Operation::Regroup(Regroup { is_traced: true, .. }))
+                && step.list_producers().iter().any(|producer| producer.query.is_some())
+        };
+        let steps = self.data_flow.steps;
+        let Some(last_index) = steps.iter().rposition(has_query).filter(|_| sources.len() > 1)
+        else {
+            return Ok(());
+        };
+        let (mut tables, mut rows) =
+            (self.run.input.clone(), BTreeSet::from_iter(sources.to_vec()));
+        for (step, state) in steps[..=last_index].iter().zip(&self.run.steps) {
+            let mut keys = GroupKeys::new();
+            if let Operation::Regroup(regroup @ Regroup { is_traced: true, .. }) = &step.operation
+                && !step.is_local
+            {
+                let executor = StepExecutor::new(self.context, step, &tables, &[]);
+                let found = executor.find_group_keys(regroup, &rows, MAX_PREFETCHED_ROW_COUNT)?;
+                let Some(found) = found else { break };
+                keys = found;
+                rows = executor.follow_groups(regroup, state, rows, [])?;
+                for key in BTreeSet::from_iter(keys.values().flatten()) {
+                    rows.extend(executor.follow_groups(
+                        regroup,
+                        state,
+                        [].into(),
+                        [key.clone()],
+                    )?);
+                    if rows.len() > MAX_PREFETCHED_ROW_COUNT {
+                        break;
+                    }
+                }
+            }
+            self.group_keys.push(keys);
+            if !step.is_local {
+                apply_state(&mut tables, step, state);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the keys of the groups that `rows` join in the step with `index`, if all are prefetched.
+    fn get_group_keys(&self, index: usize, rows: &BTreeSet<RowId>) -> Option<BTreeSet<Key>> {
+        let keys = self.group_keys.get(index)?;
+        let lists: Option<Vec<_>> = rows.iter().map(|row| keys.get(row)).collect();
+        Some(lists?.into_iter().flatten().cloned().collect())
     }
 
     /// Returns the rows of the output that represent `sources`, one row or identical ones: its copies, or else its derived
@@ -229,7 +286,7 @@ impl Passage<'_> {
     fn trace_row(&self, sources: &[RowId], scope: Scope) -> Result<Trace> {
         let (mut tables, mut is_filtered) = (self.run.input.clone(), false);
         let mut rows = self.select_existing(&tables, sources.iter().cloned().collect())?;
-        for (step, state) in self.data_flow.steps.iter().zip(&self.run.steps) {
+        for (index, (step, state)) in self.data_flow.steps.iter().zip(&self.run.steps).enumerate() {
             if step.is_local || rows.is_empty() {
                 continue;
             }
@@ -244,8 +301,13 @@ impl Passage<'_> {
                     let targets = create_executor().follow_rows(regroup, state, rows.clone())?;
                     derived_rows.retain(|row| !targets.contains(row));
                 }
-                rows = match scope {
-                    Scope::Lineage => create_executor().follow_rows(regroup, state, rows)?,
+                rows = match (scope, self.get_group_keys(index, &rows)) {
+                    (Scope::Lineage, Some(keys)) => {
+                        create_executor().follow_groups(regroup, state, rows, keys)?
+                    }
+                    (Scope::Lineage, None) => {
+                        create_executor().follow_rows(regroup, state, rows)?
+                    }
                     _ => create_executor().follow_surviving_rows(regroup, state, rows)?,
                 };
             }

@@ -437,7 +437,8 @@ impl Plan {
         context: &'a BulkContext,
         run: &'a MigrationRun,
     ) -> Result<Passage<'a>> {
-        Ok(Passage { context, data_flow: self.get_data_flow(), run: self.check_run(run)? })
+        let (data_flow, run) = (self.get_data_flow(), self.check_run(run)?);
+        Ok(Passage { context, data_flow, run, group_keys: Vec::new() })
     }
 
     /// See [`Passage::find_targets`].

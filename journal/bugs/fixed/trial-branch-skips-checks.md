@@ -19,7 +19,7 @@ for a check of these.
 
 Every switch runs the local statements and the strict conversion. A branch that follows `main` starts the strict plan from a
 lenient run on the last entry that it shares with `main`, so it checks exactly the rows that it changed. If that run cannot be
-computed, or a large difference repeats a whole step, all rows are checked.
+computed, all rows are checked. The first version [kept a deleted row](following-branch-keeps-deleted-row.md).
 
 ## Attempts that failed
 

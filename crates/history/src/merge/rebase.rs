@@ -17,6 +17,8 @@ use crate::{Branch, History, Result, RowDelta};
 /// Relocations list at most this many times the rows of the largest write that is not a bulk write,
 /// apart from one target for each source. So do the changed rows that a merge traces.
 const RELOCATION_FACTOR: usize = 10;
+/// The number of traced rows that share one evaluation of a migration's queries.
+const PREFETCHED_SOURCE_COUNT: usize = 10_000;
 
 /// The rows that must be evaluated again because of what happened at older versions.
 ///
@@ -319,7 +321,15 @@ impl Rebaser<'_> {
         let (output, first_position) =
             (run.get_output(plan), reader.branch.get_first_position(version));
         let mut relocations = Vec::new();
-        for source in sources {
+        let mut passages = [plan.get_passage(context, old_run)?, plan.get_passage(context, run)?];
+        let sources = Vec::from_iter(sources);
+        for (index, source) in sources.iter().cloned().enumerate() {
+            if index % PREFETCHED_SOURCE_COUNT == 0 {
+                let batch = sources[index..].iter().take(PREFETCHED_SOURCE_COUNT);
+                let batch = batch.filter(|source| !lineage_map.is_identity(source.table));
+                let batch = Vec::from_iter(batch.cloned());
+                passages.iter_mut().try_for_each(|passage| passage.prefetch_targets(&batch))?;
+            }
             if lineage_map.is_identity(source.table) {
                 if output.schema.get_table(source.table).is_some() {
                     if !output
@@ -332,8 +342,8 @@ impl Rebaser<'_> {
                 }
                 continue;
             }
-            let old_targets = plan.get_passage(context, old_run)?.find_targets(&source)?;
-            let targets = plan.get_passage(context, run)?.find_targets(&source)?;
+            let old_targets = passages[0].find_targets(&source)?;
+            let targets = passages[1].find_targets(&source)?;
             if count_further_rows(targets.len().max(old_targets.len()))? {
                 return Ok(None);
             }

@@ -1,8 +1,11 @@
 //! A push costs what it touches: not the earlier resolutions of its cell, nor other writes since a switch.
 
+use std::sync::Arc;
+
 use anabranch_history::{
     Commit, ConflictKind, MergeOutcome, MergeRequest, Parent, PreparedMerge, Push, Side,
 };
+use anabranch_tree::WorkBudget;
 
 use crate::cost::CountingTimeline;
 use crate::fixture::{Database, describe_commit};
@@ -156,4 +159,22 @@ fn long_backlog_reads_no_writes_to_other_rows() {
 #[should_panic(expected = "150 rows read other writes")]
 fn backlog_that_is_too_long_to_trace_reads_no_writes_to_other_rows_of_its_table() {
     assert_constant_backlog_cost(REKEY, 150, ISSUE_INSERT);
+}
+
+#[test]
+fn late_rows_share_the_query_that_traces_them() {
+    let migration = "
+        CREATE TABLE newest (id INTEGER PRIMARY KEY, title TEXT);
+        INSERT INTO newest SELECT id, title FROM issues
+        WHERE (title, id) IN (SELECT title, max(id) FROM issues GROUP BY title)";
+    let (mut old, row_count) = (Database::new(SCHEMA), 1000);
+    old.history = old.history.with_bulk_row_count(200);
+    let late = old.commit(&format_insert(1, row_count));
+    let (mut remote, budget) = (old.migrate(migration), Arc::new(WorkBudget::new(u64::MAX)));
+    remote.history = remote.history.with_nodes(&remote.history.get_nodes().with_budget(&budget));
+    let (merged, _) = measure_merge(&remote, std::slice::from_ref(&late), None);
+    let work = budget.get_work();
+    assert_equal_rows(&merged, &old.merge(late).migrate(migration));
+    // A query for each row would read the whole table `row_count` times.
+    assert!(work < (row_count * row_count / 2) as u64, "{work} units of work");
 }

@@ -26,6 +26,7 @@ use anabranch_tree::bulk::Job;
 use anabranch_tree::{BulkContext, NodeStore, Tree, TreeError};
 pub use attribution::SourceSets;
 pub(crate) use failures::Failures;
+pub(crate) use regroup::GroupKeys;
 
 use crate::MigrateError;
 use crate::run::{StepState, get_rows_tree};

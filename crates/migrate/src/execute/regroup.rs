@@ -30,6 +30,9 @@ const MAX_GROUP_BYTES: usize = 1 << 20;
 /// The sort record of each produced row, by the row's key.
 type Groups = BTreeMap<Key, Vec<Vec<u8>>>;
 
+/// For some rows before a step, the keys of the groups that each joins.
+pub(crate) type GroupKeys = BTreeMap<RowId, Vec<Key>>;
+
 /// The bytes that a propagation may still hold. Once they are used up, the step runs in bulk.
 struct MemoryBudget(usize);
 
@@ -191,7 +194,11 @@ impl StepExecutor<'_> {
                     }
                     Ok(())
                 })?;
-                evaluator.finish();
+                // A strict conversion rejects rows that a lenient previous run has converted, so their groups
+                // are unknown.
+                if !evaluator.finish().is_empty() {
+                    return Ok(None);
+                }
                 let producer_failures =
                     self.collect_rows(regroup, index, &origins, &mut groups, true, budget)?;
                 if budget.is_exhausted() {
@@ -338,7 +345,6 @@ impl StepExecutor<'_> {
         state: &StepState,
         rows: BTreeSet<RowId>,
     ) -> Result<BTreeSet<RowId>> {
-        let (table, lineage) = (self.step.table.id, self.read_lineage(state));
         let mut groups = Groups::new();
         for (index, producer) in (0..).zip(&regroup.producers) {
             let origins = rows
@@ -354,6 +360,52 @@ impl StepExecutor<'_> {
                 &mut MemoryBudget(usize::MAX),
             )?;
         }
+        self.follow_groups(regroup, state, rows, groups.into_keys())
+    }
+
+    /// Returns the keys of the groups that each of `rows` joins, from one evaluation of all of them. Returns
+    /// `None` if those are more than `max_count`, or if the evaluation fails.
+    pub fn find_group_keys(
+        &self,
+        regroup: &Regroup,
+        rows: &BTreeSet<RowId>,
+        max_count: usize,
+    ) -> Result<Option<GroupKeys>> {
+        let mut keys = GroupKeys::from_iter(rows.iter().map(|row| (row.clone(), Vec::new())));
+        let mut key_count = 0;
+        for producer in &regroup.producers {
+            let Origin::Row(table) = producer.origin else { continue };
+            let mut origins = rows.iter().filter(|row| row.table == table).peekable();
+            if origins.peek().is_none() {
+                continue;
+            }
+            let add_key = &mut |origin: &[u8], (key, _): Entry<'_>| {
+                key_count += 1;
+                if key_count <= max_count {
+                    let row = RowId { table, key: Key::from_slice(origin) };
+                    keys.entry(row).or_default().push(Key::from_slice(key));
+                }
+                Ok(())
+            };
+            let mut evaluator = self.create_evaluator(producer)?;
+            evaluator.evaluate_origins(origins.map(|row| &row.key), add_key)?;
+            // A recursive query can exceed a limit for all rows, and for none of them alone.
+            if !evaluator.finish().is_empty() {
+                return Ok(None);
+            }
+        }
+        Ok((key_count <= max_count).then_some(keys))
+    }
+
+    /// Like [`Self::follow_rows`], for `rows` that join the groups with `group_keys`.
+    pub fn follow_groups(
+        &self,
+        regroup: &Regroup,
+        state: &StepState,
+        rows: BTreeSet<RowId>,
+        group_keys: impl IntoIterator<Item = Key>,
+    ) -> Result<BTreeSet<RowId>> {
+        let (table, lineage) = (self.step.table.id, self.read_lineage(state));
         let mut targets = BTreeSet::new();
         for row in rows {
             let is_kept = |entry: LineageEntry| entry.annotation.is_existing_kept;
@@ -363,7 +415,7 @@ impl StepExecutor<'_> {
                 targets.insert(row);
             }
         }
-        for key in groups.into_keys() {
+        for key in group_keys {
             let has_ordinals = regroup.on_collision == CollisionRule::Keep
                 || regroup.get_unique_content_key().is_some();
             let entries = if has_ordinals { lineage.list_group(&key)? } else { Vec::new() };

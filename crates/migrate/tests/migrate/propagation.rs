@@ -5,6 +5,7 @@
 use anabranch_migrate::MigrateError;
 use anabranch_table::Key;
 use anabranch_table::RowId;
+use anabranch_tree::BulkContext;
 use rand::prelude::*;
 
 use crate::fixture::{Database, Migration, TRACKER_SCHEMA};
@@ -200,10 +201,14 @@ fn check_lineage(migration: &Migration) {
             pairs.push((source.row, target.clone()));
         }
     }
+    let context = BulkContext::new(&input.nodes);
+    let mut passage = migration.plan.get_passage(&context, &migration.run).unwrap();
+    passage.prefetch_targets(&list_row_ids(input)).unwrap();
     for source in list_row_ids(input) {
         let expected =
             pairs.iter().filter(|(row, _)| *row == source).map(|(_, target)| target.clone());
         assert_eq!(migration.find_targets(&source), Vec::from_iter(expected), "{source:?}");
+        assert_eq!(passage.find_targets(&source).unwrap(), migration.find_targets(&source));
     }
 }
 

@@ -16,6 +16,7 @@
 - [How often `--on-conflict` stops](policy-stop-rates.md)
 - [An independent check of release 0.3.0](release-0.3.0.md)
 - [Replaced tests](replaced-tests.md)
+- [Restoring the weakened checks](restoring-weakened-checks.md)
 - [A second reading of the histories that a correction of the oracle had closed](review-of-oracle-corrections.md)
 - [Review of the tests that the merge rules replaced](review-of-replaced-tests.md)
 - [A roofline for each target](rooflines.md)

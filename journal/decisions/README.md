@@ -1,6 +1,7 @@
 # Decisions
 
 - [Starting the fetch daemon automatically](automatic-daemon.md)
+- [A background collection only adds files to a clone](background-collection-only-adds.md)
 - [The baseline](baseline.md)
 - [Merging a busy branch in linear time](branch-merges.md)
 - [Building a version before the switch](building-ahead.md)
@@ -15,17 +16,22 @@
 - [Claim guards](claim-guards.md)
 - [The leader's part of one push](cold-pushes.md)
 - [A rollout at 555 pushes a second on cold disks](cold-rollouts.md)
+- [Collecting garbage during a build](collecting-during-a-build.md)
 - [Forwarding commands to the fetch daemon](command-forwarding.md)
 - [Output that is either complete or visibly not](command-output.md)
+- [An insert is marked as computed, and two such inserts never join](computed-inserts.md)
 - [A deterministic simulation of consensus](consensus-simulation.md)
 - [Content keys](content-keys.md)
 - [The IDs of copied clones](copied-clones.md)
 - [Dates and extracted fields](dates-and-extracted-fields.md)
 - [The in-doubt mark without a disk sync](deferred-push-mark.md)
+- [Deltas for late rows](deltas-for-late-rows.md)
 - [Deltas over canonical trees](deltas.md)
+- [A third dialect for the data statements of migrations](dialect-3.md)
 - [The dialect of stored SQL](dialect-of-stored-sql.md)
 - [Restarting a voter whose disk may have forgotten](disk-loss-safety.md)
 - [DML as a query plus writes in Rust](dml-rewrite.md)
+- [An outcome is kept until its requester has it](durable-outcomes.md)
 - [Replacing a leader before the election timeout](fast-failover.md)
 - [A second workload for the fault runs](feature-workload.md)
 - [File permissions](file-permissions.md)
@@ -37,6 +43,7 @@
 - [How far back the guard reads](guard-window.md)
 - [Hash function](hash-function.md)
 - [Checking a fleet from outside](history-checker.md)
+- [A row's identity is proved through every later key, and after a retirement](identity-fails-closed.md)
 - [Import](import.md)
 - [Irreproducible migrations](irreproducible-migrations.md)
 - [A scan of all issues to order 50 of them](join-order-estimate.md)
@@ -79,10 +86,12 @@
 - [Moving every reader and writer to layered trees](reading-deltas.md)
 - [Commits record their operations](recorded-operations.md)
 - [Recovery from a clone with a short log](recovery-with-a-short-log.md)
+- [A reference is one value in the guard, and not in the commit](reference-is-one-value.md)
 - [Rekey and its lineage](rekey-lineage.md)
 - [Scripts that the leader runs](remote-scripts.md)
 - [Resolving in the clone](resolving-in-the-clone.md)
 - [Resolving on the remote](resolving-on-the-remote.md)
+- [How many earlier updates a choice restores](restored-chains.md)
 - [Restricted tokens](restricted-tokens.md)
 - [Retiring a version](retirement.md)
 - [Retaining the roots of lazy clones](root-retention.md)
@@ -94,8 +103,11 @@
 - [Size thresholds outside the merge](size-thresholds-outside-the-merge.md)
 - [One SQL front end](sql-front-end.md)
 - [Old disks with old memberships, and histories that have diverged](stale-membership.md)
+- [The start of the feed for a clone that is ahead of its last pull](start-of-the-feed.md)
 - [Generating statements with one meaning](statement-generator.md)
+- [How the statements of a resolution pass the guard](statements-and-the-guard.md)
 - [Store layout](store-layout.md)
+- [Where the timers of a switch live](switch-timers.md)
 - [Cutting the round trips of lazy clones](traced-reads.md)
 - [Length-prefixed frames instead of gRPC](transport.md)
 - [Where a tree node ends](tree-boundary-rule.md)

@@ -12,9 +12,12 @@
 - [`add-node` accepted another spelling of a member's address](add-node-accepts-alias.md)
 - [Deletes conflicted across a migration although no side had the row](agreeing-deletes-conflict-across-migration.md)
 - [`--as-of` failed for some commits after an irreproducible migration](as-of-after-irreproducible-migration.md)
+- [`--as-of` failed at a commit that follows a cleanup and its migration](as-of-fails-after-cleanup.md)
 - [The version control tables ignored `--as-of`](as-of-system-tables.md)
 - [A backfilled count omitted a row that won against a retired delete](backfill-omits-row-after-retirement.md)
+- [Background processes kept the context of the command that started them](background-processes-inherit-context.md)
 - [A backup changed its hard-linked copy](backup-changes-hard-linked-copy.md)
+- [A backup replaced the last copy of acknowledged commits](backup-replaces-last-copy.md)
 - [A parameter was appended to a BLOB as text](blob-concatenation-appends-text.md)
 - [A cursor saw the writes after it was opened](bound-portal.md)
 - [`branch -d` deleted the last copy of a branch that a restore had lost](branch-d-after-restore.md)
@@ -25,11 +28,15 @@
 - [A branch could have the name of another revision](branch-name-shadows-revision.md)
 - [A branch computed an irreproducible migration](branch-recomputes-irreproducible-migration.md)
 - [A branch accepted a revert that `main` could not merge](branch-reverts-retired-commit.md)
+- [Each branch ran the whole migration on every node, all at once](branch-upgrades-repeat-migration.md)
+- [No garbage was collected while a version was built](build-stops-garbage-collection.md)
 - [A branch that kept receiving pushes could not be deleted](busy-branch-cannot-be-deleted.md)
 - [A cancellation did not end a wait for the lock](cancelled-lock-wait.md)
 - [A cascade that won against a retired write outlived its delete](cascade-outlives-delete-after-retirement.md)
+- [A store that did not gain on the fleet kept its low priority](catch-up-without-gain.md)
 - [A CHECK conflict retracted every increment of a counter](check-conflict-retracts-all-increments.md)
 - [A slow `CHECK` on a merged row stalled the pushes of all databases](check-stalls-all-databases.md)
+- [No fault checker noticed a wrong replay](checkers-miss-wrong-replay.md)
 - [A child that followed `anabranch_commit` took another parent](child-after-commit-function.md)
 - [A child referred to a row that had moved to the key of its parent](child-follows-moved-row.md)
 - [`ours` gave the child of a deleted row to the next row with its key](child-follows-next-row-with-key.md)
@@ -43,6 +50,7 @@
 - [A choice deleted a child that `resolve --sql` had moved](choice-deletes-moved-child.md)
 - [`ours` subtracted a deleted child twice from a migrated count](choice-subtracts-deleted-orphan-twice.md)
 - [A choice undid an independent write to the same key](choice-undoes-independent-write-to-key.md)
+- [An earlier choice undid a revert that was made during the stopped merge](choice-undoes-later-revert.md)
 - [A choice undid late updates that had not moved the row](choice-undoes-updates-that-moved-no-row.md)
 - [Choices over key updates that the check of a resolution misses](choices-over-key-updates.md)
 - [A library claim was acknowledged with an outdated read](claim-after-function-accepts-stale-read.md)
@@ -52,10 +60,14 @@
 - [A claim with `OR IGNORE` or `OR REPLACE` was accepted on stale cells](claim-skips-row-by-stale-cells.md)
 - [A claim whose token was refused stayed in doubt](claim-with-invalid-token.md)
 - [A migration that dropped any row hid newer writes from a resolution](cleanup-migration-hid-newer-writes.md)
+- [`cluster init` overwrote the authority's key, and the key of the first node](cluster-init-overwrites-secrets.md)
 - [`cluster status` failed once the first admin token was revoked](cluster-status-after-rotation.md)
+- [`cluster status` failed as a whole for one node's expired certificate](cluster-status-fails-for-one-node.md)
 - [COLLAPSE published a violated foreign key](collapse-leaves-dangling-reference.md)
 - [A collection freed the commits of a clone whose store was moved](collection-of-moved-store.md)
+- [The automatic collector removed the segments of a restored clone](collector-removes-restored-segments.md)
 - [Rows that collide in one key exceeded the memory limit](colliding-rows-exceed-memory.md)
+- [`--param` lacked checks of ambiguous values](command-line-parameters-lack-checks.md)
 - [The command model reported correct histories as failures](command-model-confuses-rows.md)
 - [The command model did not follow some hints](command-model-ignores-hints.md)
 - [A commit applied twice after `reset`](commit-applies-twice-after-reset.md)
@@ -66,27 +78,36 @@
 - [`COMMIT` succeeded for a transaction that was gone](commit-without-effect.md)
 - [Some commits in doubt counted as shared](commits-in-doubt-count-as-shared.md)
 - [Commits and claims went to a remote that the user had not meant](commits-reach-wrong-remote.md)
+- [A revert or a choice split a reference of several columns](composite-reference-is-split.md)
 - [A computed bound of `24:00:00` precedes its day](computed-end-of-day.md)
+- [Two rows became one although their transactions had computed the key](computed-key-fuses-rows.md)
 - [A child that a resolution did not have passed to the winning insert](concurrent-child-of-replaced-insert.md)
 - [Two transactions stored one content under two ordinals](concurrent-content-ordinals.md)
+- [The clones of a store each repeated its migration](concurrent-migrates-repeat-work.md)
 - [A child stays deleted if its two parents return concurrently](concurrent-return-of-parents.md)
 - [A push that failed with a conflict had published its migration](conflicted-upgrade-push.md)
 - [A conflict across a migration retracted every increment of a counter](constraint-across-migration-retracts-all-increments.md)
 - [A constraint conflict retracted every write to its cell](constraint-retracts-whole-row.md)
+- [A damaged control file made a backup unrestorable](control-file-blocks-restore.md)
 - [The switch to a type change held all pushes of its branch](conversion-check-holds-pushes.md)
 - [A conversion's map of one column redirected or erased references](conversion-map-redirects-children.md)
 - [A copy's collection removed its original's unpushed commits](copied-link-to-moved-store.md)
 - [Uncommitted writes of a restored clone applied twice](copied-uncommitted-writes-apply-twice.md)
+- [A copy of a clone after a pull could not sync](copy-after-pull-has-dangling-mirror.md)
+- [A copy without lineage passed to the row that an earlier rekey gave its source's key](copy-of-rekeyed-row-passes-to-other-row.md)
 - [A copy without lineage passed to another row where no redirect showed it](copy-passes-without-redirect.md)
 - [A copy of a clone raced with the automatic collection](copy-races-with-automatic-gc.md)
 - [A copied clone with a read token could never discard its commit](copy-with-read-token-cannot-reset.md)
 - [A CSV file with one named column kept its delimiters](csv-header-with-one-name.md)
 - [A fetch daemon wrote a dangling mirror into a store that had replaced its own](daemon-damages-replaced-store.md)
+- [A collection waited for the fetch daemon during an outage](daemon-holds-guard-during-outage.md)
 - [Many branches of one database stopped all checkpoints](database-record-too-large.md)
 - [A date parameter with an offset became another day](date-parameter-becomes-previous-day.md)
+- [Arithmetic on `date()` used only the year](date-text-arithmetic-uses-year.md)
 - [A delayed request acted after its command had ended](delayed-changes.md)
 - [A row returned to its former key without its children](delete-after-retracted-key-update.md)
 - [The winning delete of a split-off row retracted updates of other tables](delete-of-split-row-retracts-other-updates.md)
+- [A delete removed a row that a revert had returned two versions earlier](delete-removes-row-that-revert-restored.md)
 - [A delete removes one of the identical rows that have replaced its row](delete-takes-late-identical-insert.md)
 - [A delete under a row's new key was lost when the key update was undone](delete-under-undone-key.md)
 - [A deleted child was subtracted twice from a migrated count](deleted-orphan-subtracted-twice.md)
@@ -97,6 +118,7 @@
 - [A prepared statement changed its result type without saying so](described-result-types.md)
 - [A paused reader of a diff blocked garbage collection](diff-reader-guard.md)
 - [A diff showed changes that no commit had made](diff-recomputes-irreproducible-migration.md)
+- [Nothing bounded the number of different migrations on a store](different-migrations-exhaust-memory.md)
 - [A child that was deleted directly returned with its parent](directly-deleted-child-returns.md)
 - [A discarded commit was accepted after its doubt was forgotten](discarded-push-is-accepted.md)
 - [A download shortened the log of every clone of its store](download-shortens-log.md)
@@ -111,26 +133,40 @@
 - [`--ours` for a moved row discarded the other side's insert](equal-moves-discard-insert.md)
 - [A row that both sides moved had its counter doubled](equal-moves-double-counter.md)
 - [Two equal resolutions insert their row twice under `KEEP`](equal-resolutions-insert-twice.md)
+- [Python's `executemany` returned only the rows of its last run](executemany-returns-last-rows.md)
 - [`sql` reported another outcome than it had](exit-status-of-sql.md)
+- [A leader with an expired certificate stopped the cluster](expired-certificate-keeps-leading.md)
 - [An expression took the name of its first call](expression-named-after-first-call.md)
+- [`->>` stayed a number in stored values, compound queries and `nullif`](extracted-json-stays-a-number.md)
+- [A compaction that did not fit left the disk full](failed-compaction-fills-disk.md)
 - [A failed cursor reported the end of its rows](failed-portal.md)
 - [A failed repair asked for a repair](failed-repair-asks-for-repair.md)
 - [A sync that failed did not report the conflicts that it had resolved](failed-sync-hides-resolution.md)
 - [A voter that could not write kept a rebooted voter out](failing-disk-blocks-rebooted-voter.md)
+- [A new leader started the wait before a switch again](failover-restarts-switch-wait.md)
+- [A kill or a failed write before the output lost an outcome](failure-before-output-loses-outcome.md)
 - [Open failures of the history simulation](failures-of-generated-histories.md)
+- [`watch` left a copy wrong after a claim, a push or a merge](feed-skips-merged-value.md)
+- [A concurrent fetch defeated a repair](fetch-republishes-damaged-mirror.md)
 - [A retirement overlooked a clone after a node was killed](first-contact-is-lost.md)
 - [The first push conflicted with its author's own `DROP TABLE`](first-push-conflicts-with-own-migration.md)
+- [Two concurrent runs of `fleet` chose the same ports](fleet-runs-share-ports.md)
+- [`serve --follow` stopped without a warning, and did not resume](follower-stops-silently.md)
+- [A branch that followed a conversion of a key got a deleted row back](following-branch-keeps-deleted-row.md)
 - [Foreign key actions attached children to another parent](foreign-key-actions-in-sql.md)
 - [An undone delete did not undo exactly its foreign key actions](foreign-key-actions-of-undone-deletes.md)
 - [`COMMIT` on a forked reader stored its parent's writes](fork-commits-writes-of-parent.md)
+- [A forked child released its parent's lock](forked-child-releases-lock.md)
 - [The marks of former keys did not tell which keys had changed rows](former-key-marks.md)
 - [A frozen database accepted upgrades and retirements](frozen-upgrade.md)
 - [`gc` failed after a successful repair](gc-fails-after-repair.md)
 - [Four generated histories differed from their oracle](generated-histories.md)
 - [A graft caused conflicts after the recovery was complete](graft-causes-false-conflict.md)
 - [The guard missed references that had passed to another parent](guard-misses-passed-references.md)
+- [Timed-out handshakes kept their sockets during an overload](handshake-backlog-has-no-bound.md)
 - [A copy with hard links wrote to the original's state](hard-linked-copy.md)
 - [A choice undid a delete that no conflict had named](hidden-delete-is-undone.md)
+- [The hint of `sql --sync` left its commit unpushed after a lost claim](hint-of-lost-claim-leaves-commit-unpushed.md)
 - [Row history showed a reverted insert as an update](history-after-bulk-write.md)
 - [After a change of upstream, older history was asked of the wrong branch](history-read-from-wrong-branch.md)
 - [A value that was read from `anabranch_history` lost an update](history-read-is-not-recorded.md)
@@ -138,16 +174,20 @@
 - [A voter whose disk hung kept a rebooted voter out](hung-disk-blocks-rebooted-voter.md)
 - [Identical rows lost a late insert, or survived a revert](identical-rows-lose-writes.md)
 - [A late identical row stalled its sync across a rekey and a move](identical-rows-through-two-migrations.md)
+- [`ILIKE` depended on the Unicode version of the compiler](ilike-depends-on-compiler.md)
 - [An import from a pipe blocked its producer](import-blocks-producer.md)
 - [An import dropped a table that was named like the storage of an index](import-drops-table-named-like-index-storage.md)
 - [An import stored equal content twice under `ON DUPLICATE FAIL`](import-duplicates-content.md)
 - [An imported row took the identity of a deleted row](imported-row-inherits-origin.md)
 - [A parameter from a subquery was sorted as text among numbers](indirect-parameter-sorts-as-text.md)
 - [A parameter in `coalesce` or a subquery had another type than a direct one](indirect-parameter-types.md)
+- [One conflict discarded the key changes of unconnected tables](inexact-operation-spans-tables.md)
 - [Two appends to a ledger became one](insert-from-own-table-fuses.md)
 - [An insert joins an equal row that another log had not had](insert-joins-equal-row.md)
 - [An underflow was stored as the smallest integer](integer-underflow.md)
 - [Two transactions committed a mixture of their assignments](interleaved-transactions.md)
+- [A migration left an orphan behind a JSON foreign key](json-foreign-key-leaves-orphan.md)
+- [Equal chain hashes gave different rows](json-key-depends-on-spelling.md)
 - [A child passed to an identical row after its parent had moved](keep-child-after-push.md)
 - [An insert conflicts with a late insert and delete of an identical row](keep-insert-conflicts-with-late-deleted-insert.md)
 - [An insert of `resolve --sql` fused with an identical row](keep-insert-of-resolution-fuses.md)
@@ -164,6 +204,7 @@
 - [A child passes to another row without a primary key after a retraction](keyless-parent-is-replaced-after-retraction.md)
 - [A child passes to another row of a table without a primary key](keyless-parent-is-replaced.md)
 - [A migration's join had no limit on a node](large-join-has-no-limit.md)
+- [A long offline backlog evaluated every write since the switch](late-backlog-reads-all-writes.md)
 - [A late commit evaluated a step once for each of its rows](late-commit-evaluates-step-for-each-row.md)
 - [A late commit lost a value in a migration that kept its row](late-commit-loses-value.md)
 - [A late commit gave a key to another row](late-commit-redirects-key.md)
@@ -171,8 +212,15 @@
 - [A recovery pushed late commits before their lost migration](late-commits-precede-lost-migration.md)
 - [A late delete cannot win against a reinsert across a REKEY](late-delete-cannot-win-against-reinsert.md)
 - [A late delete did not conflict with a newer insert across a REKEY](late-delete-misses-insert-after-rekey.md)
+- [A late push read the history of other clones' hot rows](late-push-rereads-hot-rows.md)
+- [A late push ran the migration's query once for each row](late-push-runs-query-for-each-row.md)
+- [Waiting late pushes could take every slot of the node](late-pushes-fill-shared-slots.md)
+- [Late rows rewrote the base and the lineage on every host](late-rows-rewrite-base-and-lineage.md)
+- [One idle clone made its store rewrite all older versions](late-rows-rewrite-older-versions.md)
 - [A late write to one of many identical rows stalled all databases](late-write-to-identical-rows.md)
+- [Any later commit made a claim in doubt stale](later-commit-makes-claim-stale.md)
 - [The delete of a later row removed the row that returned to its key](later-delete-removes-restored-row.md)
+- [The leader discarded every error of its resolution](leader-hides-resolution-errors.md)
 - [A leader that only the nodes could reach stopped all pushes](leader-unreachable-for-clients.md)
 - [A leader with a full or hung disk kept leading](leader-with-bad-disk.md)
 - [The library stored another value than its parameter](library-parameters.md)
@@ -185,6 +233,7 @@
 - [The messages around a single write kept or missed the lock](lone-write-messages.md)
 - [A commit with a very long message could not be pushed](long-commit-message.md)
 - [An index entry over the size limit blocked a clone](long-index-entry-blocks-clone.md)
+- [Slow merges of other databases stopped a branch](long-merges-hold-branch.md)
 - [A late write to a lookup table replaced the winner of a deduplication](lookup-selects-another-winner.md)
 - [A losing cascade stood if the winner had deleted the same child](losing-cascade-outlives-revert.md)
 - [A losing key update took the children of its row's UNIQUE value with it](losing-key-update-discards-child.md)
@@ -197,6 +246,8 @@
 - [Failed syncs of 0.1.0 kept a clone from being converted](marks-of-released-clone-block-conversion.md)
 - [A merge after a reset brought a claim without its local writes](merge-after-reset-applies-part-of-claim.md)
 - [`merge before-recovery` succeeded without the lost rows](merge-of-recovery-branch.md)
+- [`merge origin/main` blamed a late key change for an accepted update](merge-of-remote-blames-late-key-change.md)
+- [Merge rules gave a reference a parent that nobody had written](merge-rule-gives-reference-third-parent.md)
 - [A branch of the remote stayed at a retired version](merged-branch-outlives-retirement.md)
 - [`migrate` continued on the branch to which another process had switched](migrate-continues-on-other-branch.md)
 - [A migration's ON UPDATE CASCADE moved a row twice](migration-cascade-applies-twice.md)
@@ -205,6 +256,7 @@
 - [A migration's insert took an edited row for its duplicate](migration-insert-meets-edited-row.md)
 - [A migration ran the Down section of a goose file](migration-runs-down-section.md)
 - [A pull took the rows of another database with the same ID](mirror-of-other-database.md)
+- [A store kept the mirror of every branch that it had ever pulled](mirrors-of-deleted-branches.md)
 - [A late move conflicts with a copy that keeps its key](move-conflicts-with-unmoved-copy.md)
 - [A moved row gained the counter of the insert that it defeated](moved-row-gains-counter.md)
 - [`serve` loses commits after only `segments` was moved](moved-segments-directory.md)
@@ -216,10 +268,12 @@
 - [A branch kept its own result of a migration after merging main](offline-branch-keeps-other-migration-result.md)
 - [Offline, `origin/main` lacked the clone's own acknowledged push](offline-remote-revision-is-stale.md)
 - [A local table read as empty on a branch of an older version](older-branch-lacks-local-rows.md)
+- [One migration file had two chain hashes across the upgrade from 0.2.0](one-migration-file-has-two-hashes.md)
 - [A cell that had won at an older version could not lose at a newer one](opposite-choices-at-two-versions.md)
 - [`ours` against an opposite resolution restores a parent without its child](opposite-resolutions-of-cascade.md)
 - [Opposite resolutions discarded the writes of both sides](opposite-resolutions.md)
 - [A commit did not tell which row a key update had moved](origin-of-moved-row.md)
+- [One connection's sync consumed the outcome of another's request](other-connection-consumes-outcome.md)
 - [`--on-conflict ours` stopped at the second update of a deleted and rekeyed row](ours-delete-stops-after-rekey.md)
 - [`ours` deleted their new row after an uncommitted move from a converted key](ours-deletes-insert-after-uncommitted-move-of-converted-key.md)
 - [`ours` deleted their new row under a key that our row left after a conversion](ours-deletes-insert-at-converted-key.md)
@@ -231,23 +285,34 @@
 - [`ours` cannot delete a row whose grandchild a resolution has restored](ours-refused-for-restored-grandchild.md)
 - [A cascade along two foreign keys into a primary key was refused](overlapping-cascade-refused.md)
 - [A migration file of 1 GiB was read before it was refused](oversized-migration-is-read.md)
+- [Parameters lost their declared type](parameters-lose-their-declared-type.md)
 - [The shell committed half of a transaction](parse-error-in-transaction.md)
 - [A count or a partial copy hid the loss of a row](partial-copy-hides-lost-row.md)
 - [Pasted statements became a commit message](pasted-dot-command.md)
+- [A paused `migrate --prepare` held the switch for 30 minutes](paused-prepare-holds-switch.md)
 - [A node of another release counted as absent](peer-of-other-release-seems-absent.md)
 - [A piped import needed write access beside the clone's files](piped-import-needs-writable-directory.md)
+- [A pipeline released the lock of `FOR UPDATE` after a second](pipeline-releases-row-lock.md)
 - [Contention broke psycopg's `executemany`](pipeline-serialization.md)
+- [A pool's reset kept the branch of the previous user](pool-reset-keeps-other-branch.md)
 - [asyncpg's pools could not take a connection back](pool-reset.md)
 - [A query with a row limit recorded no reads](portal-reads.md)
 - [`jsonb`, `LIKE` and some casts silently differed from PostgreSQL](postgresql-syntax-differs.md)
+- [A stored run skipped the check of a type change](prepared-run-skips-conversion-check.md)
 - [A clone or a backup took over another clone's private store](private-store-is-taken-over.md)
 - [A promoted replica did not know that a voter had changed hosts](promoted-replica-misses-incarnation.md)
 - [`ours` could not delete a row whose children a migration had rekeyed](provisional-delete-leaves-rekeyed-children.md)
 - [Opposite resolutions in a clone and its copy lose both writes](pull-of-copy-settles-inherited-commits.md)
+- [A pull tied a later assignment to a losing delete](pull-ties-assignment-to-set-null.md)
+- [A pull dropped the pins of an uncommitted bulk change](pull-unpins-uncommitted-bulk-change.md)
+- [Pulls at the limit of a tail all compacted it](pulls-compact-together.md)
 - [`push` reported success for a refused commit after a claim in doubt](push-hides-refusal-after-claim.md)
 - [A stopped sync outlived the push of its commits](push-keeps-stopped-merge.md)
 - [A push left a clone with only the local rows of a claim](push-settles-part-of-claim.md)
+- [`SELECT ... FOR UPDATE` in Python excluded no writer](python-for-update-takes-no-lock.md)
+- [A repeated `commit()` in Python confirmed a lost transaction](python-repeated-commit.md)
 - [The shape of a query hid the source of a copy](query-shape-hides-untraced-copy.md)
+- [A CSV import took a line of a quoted field for the header](quoted-line-becomes-header.md)
 - [A `RANGE` frame ignored its offset over times](range-frame-over-times.md)
 - [A newer write passed to another row of a ranked copy](ranked-copy-passes-to-other-row.md)
 - [A read of a dropped column broke later writes](read-of-dropped-column.md)
@@ -263,6 +328,7 @@
 - [A recovered maximum hid a later write](recovered-maximum.md)
 - [A recovered migration changed acknowledged rows silently](recovered-migration-changes-rows.md)
 - [A recovery across a migration counted a counter's initial value twice](recovery-counts-insert-twice.md)
+- [`cluster recover` during a failover discarded acknowledged pushes](recovery-during-failover.md)
 - [A recovery in three parts lost the child of a moved parent](recovery-in-three-parts-loses-child.md)
 - [A recovery in three parts gave wrong values](recovery-in-three-parts.md)
 - [A key update that was recovered last left its former key](recovery-keeps-former-key-below-migration.md)
@@ -279,19 +345,23 @@
 - [`push --recover` overwrote a newer write when a clock was behind](recovery-trusts-clocks.md)
 - [A recovery overwrote a renumbered row for the sake of a child](recovery-with-newer-child-overwrites-row.md)
 - [`push --recover` failed forever after a bulk commit, or without a log](recovery-without-bulk-trees.md)
+- [Clones could not reproduce a migration with a recursive subquery](recursion-limit-depends-on-batch.md)
 - [A recursive migration ran for ever on a cycle, or filled the disk](recursion-on-a-cycle.md)
 - [A child referred to whichever row had its key in the end](reference-to-reused-key.md)
 - [Two inserts became one row if one was edited and had a child](referenced-rows-fuse.md)
 - [`--on-conflict` could not resolve a conflict on an aggregate](refusal-without-rows.md)
+- [A refused `resolve --ours` kept its discards, and the next choice deleted unrelated rows](refused-choice-keeps-discards.md)
 - [A retirement overlooked work that a frozen database had refused](refused-push-is-not-recorded.md)
 - [A rehearsal filled the disk](rehearsal-fills-disk.md)
 - [A rehearsal skipped the steps of local tables](rehearsal-skips-local-steps.md)
 - [Another clone's child stays with a key that one commit deletes and inserts](reinsert-within-one-commit.md)
 - [One node's certificate, or an old leader hint, failed the whole call](rejected-connection-ends-failover.md)
+- [An update passed to another row behind a copy and a `REKEY`](rekeyed-copy-passes-write-to-other-row.md)
 - [A relative path selected the wrong clone](relative-path-selects-other-clone.md)
 - [A converted clone took a second remote as its default](release-upgrade-changes-default-remote.md)
 - [The branch that an abort of 0.1.0 kept applied a commit twice](released-abort-branch-repeats-commit.md)
 - [Two inserts of release 0.1.0 fused although it had never merged them](released-keep-inserts-fuse.md)
+- [With `commit_mode = remote`, a message or a pipeline was no transaction](remote-mode-request-is-not-atomic.md)
 - [`remove-node` removed a voter that the quorum needed](removal-of-needed-voter.md)
 - [`remove-node` reported the removal of an address that was no member](removal-of-unknown-node.md)
 - [`ours` dropped a new child after its parent was reloaded and renamed](rename-after-reload-drops-child.md)
@@ -304,6 +374,7 @@
 - [A NULL that had won a conflict outlived its delete](repeated-action.md)
 - [A rebooted voter that accepted no connections deposed every leader](repeated-fence.md)
 - [A repeated migration conflicts with a local edit from before its abort](repeated-migration-conflicts-with-local-edit.md)
+- [Repeated `--on-conflict ours` on one cell got slower without a bound](repeated-ours-grows.md)
 - [The check for repeated commits refused correct logs and missed two cases](repetition-check-too-strict-and-too-lax.md)
 - [A replaced column hid that a different row had a parent's key](replaced-column-hides-reinserted-parent.md)
 - [`reset` was refused until a sync had pushed the unwanted commit](reset-after-accepted-claim.md)
@@ -312,6 +383,7 @@
 - [A choice undid key updates, inserts and deletes that no conflict had named](resolution-undoes-unnamed-writes.md)
 - [`resolve` decided conflicts that another conflict had hidden](resolve-decides-hidden-conflicts.md)
 - [`resolve` decided conflicts that it had not listed](resolve-decides-unlisted-conflicts.md)
+- [A store kept the result of a cancelled upgrade after its daemon had restarted](restarted-daemon-keeps-cancelled-build.md)
 - [A restored cascade replaced a later assignment](restored-cascade-replaces-assignment.md)
 - [Across a rekey, a restored child brought back a deleted parent](restored-child-across-rekey.md)
 - [A restored reference brought back a parent that no conflict named](restored-child-restores-deleted-parent.md)
@@ -323,9 +395,14 @@
 - [Neither side could win a merge with the child of an undeliverable row](retired-parent-blocks-branch-merge.md)
 - [A retirement ignored the clones that held lost commits](retirement-after-restore.md)
 - [A retirement changed how a live write merged](retirement-hides-concurrent-write.md)
+- [After a retirement, a reference passed to a row that was rekeyed through its parent](retirement-hides-rekey-through-parent.md)
+- [Retiring two versions hid the replaced source of a rekeyed copy](retirement-hides-source-of-rekeyed-copy.md)
 - [A retirement ignored a commit that only a second remote had](retirement-ignores-commit-of-second-remote.md)
 - [A retirement ignored a late commit that a restore had lost](retirement-ignores-lost-late-commit.md)
+- [An unforced retirement overlooked the resolution of a pull](retirement-overlooks-resolution-of-pull.md)
+- [A forced retirement delivered a write without its revert](retirement-restores-reverted-write.md)
 - [A directly deleted child returned with its parent after a retirement](retraction-of-repeated-cascade-restores-deleted-child.md)
+- [A script ran again when its command retried it after a restore](retried-script-runs-twice-after-restore.md)
 - [An error advised to repeat statements that had taken effect](retry-after-partial-effect.md)
 - [`RETURNING` reads `'now'` in a common table again](returning-reads-clock-again.md)
 - [`RETURNING` computed a random common table again](returning-recomputes-common-table.md)
@@ -339,7 +416,10 @@
 - [A write returned although it had been reverted](revert-of-losing-write.md)
 - [The revert of a merge commit succeeded without an effect](revert-of-merge-commit.md)
 - [The revert of a key update brought back a deleted row](revert-of-renumbering-restores-deleted-row.md)
+- [A revert removed the equal content that another clone had inserted](revert-removes-equal-content.md)
 - [A revert brought back a write that had been reverted](revert-restores-reverted-loser.md)
+- [A revert skipped a `KEEP` row that had moved twice](revert-skips-row-that-moved-twice.md)
+- [A revert of eight kept updates showed a value from before the dispute](revert-skips-unrestored-update.md)
 - [A merge lost an identical row whose move release 0.2.0 had reverted](reverted-move-of-earlier-release-loses-row.md)
 - [Reverts succeeded without effect, or redirected a child](reverts-with-wrong-results.md)
 - [A revision before a separating commit had one row for two inserts](revision-before-separation-fuses-rows.md)
@@ -348,10 +428,12 @@
 - [A long history of one row blocked a small commit](row-history-blocks-commit.md)
 - [A query with a row limit returned a row of a later snapshot](row-limit-skips-isolation-check.md)
 - [A new clone trusted a store that `rsync` had restored over newer files](rsync-restore-blocks-new-clone.md)
+- [A script ran again on a branch that `push --recover` had created](script-runs-twice-on-recovered-branch.md)
 - [A script's savepoint outlived COMMIT](script-savepoint-outlives-commit.md)
 - [`sql --commit --sync` could sync another branch](script-syncs-other-branch.md)
 - [A script ignored `READ ONLY`, and counted rows that it rolled back](script-transactions.md)
 - [A script wrote to the branch that another process had switched to](script-writes-to-other-branch.md)
+- [Two scripts were within 2% of their limits, and failed CI by chance](scripts-near-their-limits.md)
 - [`ours` discarded an unrelated insert when a retired write caused the conflict](search-blames-unrelated-insert.md)
 - [A second BEGIN in a script kept the writes before it](second-begin-moves-rollback-point.md)
 - [The second clone with a short log dropped the rows that were still lost](second-recovering-clone.md)
@@ -366,22 +448,27 @@
 - [A settled claim reported its applied local writes as missing](settled-claim-applies-local-writes-twice.md)
 - [A settlement hid from a clone that the remote had lost its commits](settlement-hides-lost-entry.md)
 - [A copy of a node overwrote the node's witness](shared-default-witness.md)
+- [The shell's connection did not follow `.switch` and `.sync --migrate`](shell-connection-stays-behind.md)
 - [`show` did not print the rows of a commit after a retirement](show-after-retirement.md)
 - [`show origin/main` failed before a pull](show-of-remote-branch.md)
 - [The ID from `show HEAD` named only its author's state](shown-id-names-authors-state.md)
 - [A node that always answers after 400 ms is never reached](slow-node-is-never-reached.md)
 - [`resolve --sql` assigned a wrong count after a migration that scales it](sql-assignment-after-scaling.md)
+- [A value that `resolve --sql` assigned lost to a write of a newer version](sql-assignment-loses-to-newer-version.md)
 - [`resolve --sql` could not confirm a delete under an undone key](sql-cannot-resolve-delete-of-undone-key.md)
 - [`resolve --sql` cascaded through a reference that was in conflict](sql-cascades-through-conflict.md)
 - [`sql` failed if a migration ended at its start](sql-command-races-migration.md)
 - [`resolve --sql` deleted the other row's child after updating its key](sql-delete-of-duplicate-takes-rekeyed-child.md)
 - [`resolve --sql` could not resolve two updates of one key](sql-delete-of-updated-key.md)
 - [A row that `resolve --sql` inserts against a delete lacks its children](sql-insert-of-deleted-row-drops-children.md)
+- [`sql` did not print the outcomes of its push](sql-omits-report-of-its-sync.md)
+- [`resolve --sql` passed a child to another parent](sql-passes-child-to-other-row.md)
 - [A resolving update of both keys takes another row's child](sql-rekey-of-duplicate-takes-child.md)
 - [A losing `REPLACE` of `resolve --sql` left its children deleted](sql-replace-keeps-children-deleted.md)
 - [`resolve --sql` cascaded to the children of another row with the same value](sql-resolution-cascades-to-duplicate.md)
 - [`resolve --sql` wrote cells that it did not assign, and ignored local tables](sql-resolution-scope.md)
 - [Two SQL resolutions of one conflict both changed a counter](sql-resolutions-count-twice.md)
+- [`resolve --sql` wrote another row than it was shown](sql-writes-other-row.md)
 - [An empty `integer unsigned` column became TEXT](sqlite-import-ignores-affinity.md)
 - [An SQLite import kept a default that failed every insert](sqlite-import-keeps-failing-default.md)
 - [`import --sqlite` left out a table and valid views](sqlite-import-objects.md)
@@ -393,6 +480,7 @@
 - [A parent's REKEY left the content keys of its children stale](stale-content-keys.md)
 - [A statement above 32 MiB searched a stale index](stale-index-in-large-statement.md)
 - [A follower that could apply nothing was listed as serving](stalled-node-reports-serving.md)
+- [A startup option was cut at an escaped space](startup-option-is-cut.md)
 - [Stashed changes conflicted although later edits had removed the cause](stashed-changes-merge-alone.md)
 - [A migration kept a SQLite connection for each statement](statement-count-exhausts-memory.md)
 - [A resolving statement restores a child under another parent](statement-restores-child-under-other-parent.md)
@@ -402,6 +490,7 @@
 - [`backup`, `clone --store` and `gc` destroyed another kind of store](store-of-another-kind.md)
 - [A sum overflowed in some clones only](sum-overflow-depends-on-plan.md)
 - [The remote published a migration on rows that its author's clone would reject](switch-accepts-rejected-rows.md)
+- [A switch took the same commit for another one](switch-compares-objects.md)
 - [A switch during the bulk work of `migrate` migrated the other branch](switch-during-bulk-work-migrates-other-branch.md)
 - [The hint of `switch origin/main` named a command that is refused](switch-hint-names-refused-branch.md)
 - [A switch failed on the rows of the branch that it left](switch-migrates-other-branch.md)
@@ -410,15 +499,20 @@
 - [A recomputed switch never happened under load](switch-starves-at-push-limit.md)
 - [A sync after a partial recovery dropped the only copy of older commits](sync-after-partial-recovery.md)
 - [`sync --migrate` hid the loss of a claim](sync-migrate-hides-lost-claim.md)
+- [`sync --migrate --on-conflict theirs` could fail for good](sync-migrate-ignores-policy.md)
+- [`sync --migrate` did not count the commits between two upgrades](sync-migrate-undercounts-pulled-commits.md)
 - [A sync of an older clone removed its own commit from its rows](sync-removes-own-late-commit.md)
 - [Text was compared with a BLOB, or in a set operation, without conversion](text-beside-typed-values.md)
 - [A lossless conversion of text lost digits](text-conversion-loses-digits.md)
 - [`theirs` after `ours` duplicated a row whose key was updated](theirs-after-ours-duplicates-row.md)
+- [A choice of `theirs` made another clone's next update conflict](theirs-leaves-pushed-update-discarded.md)
+- [`theirs` was refused behind a key exchange of release 0.2.0](theirs-refused-behind-released-exchange.md)
 - [`theirs` restores the deleted child of our retracted insert](theirs-restores-deleted-child.md)
 - [Times and dates as JDBC binds them gave wrong rows](time-parameters.md)
 - [A year before the common era was read as one of it](timestamp-era.md)
 - [The handshakes of waiting clients kept a cluster down](tls-handshakes-prolong-outage.md)
 - [A child of an open transaction changed its parent](transaction-refers-to-reused-key.md)
+- [A trial branch disabled the checks of every later switch](trial-branch-skips-checks.md)
 - [After two retirements, a late insert conflicted with every new child](two-retirements-conflict-with-all-children.md)
 - [Two reverted deletes leave a child deleted after a retirement](two-reverts-lose-child-after-retirement.md)
 - [Two rolled-back disks of five could lose a write](two-rollbacks-of-five-voters.md)
@@ -437,6 +531,7 @@
 - [Undoing a swap of children undid an unrelated swap of parents](undone-swap-takes-unrelated-swap.md)
 - [A script that ended inside `BEGIN` was applied](unfinished-script.md)
 - [The check of references to UNIQUE values stalled pushes and had false conflicts](unique-reference-check.md)
+- [A reference by a `UNIQUE` value passed to another copy](unique-reference-passes-to-other-copy.md)
 - [A commit did not tell which deletes a cascade had made](unmarked-cascades.md)
 - [A leader that its followers could not connect to blocked bulk pushes](unreachable-leader-blocks-bulk-push.md)
 - [An unreadable sector was not repaired](unreadable-sector.md)
@@ -447,9 +542,11 @@
 - [An update reached the row that an undeliverable commit had replaced](update-passes-to-row-that-undeliverable-commit-replaced.md)
 - [An upgrade was published on a remote with another history](upgrade-ignores-history.md)
 - [An upgraded node missed the reinsert of a parent](upgraded-index-lacks-deletes.md)
+- [A key update that was uncommitted during the upgrade from f550863 left two rows](upgraded-key-update-repeats-row.md)
 - [An upgraded node rebuilt its index at every start](upgraded-node-rebuilds-index.md)
 - [An upload that only the leader had room for stopped all databases](upload-larger-than-followers.md)
 - [A claim did not guard the keys that its upsert found absent](upsert-absent-keys.md)
+- [Three upsert increments gave 2](upsert-increment-is-lost.md)
 - [A UTF-16 file was imported with NUL bytes](utf16-without-byte-order-mark.md)
 - [A settlement or a migration blocked its clone while it waited for the remote](waiting-for-remote-blocks-commits.md)
 - [A removed or diverged node answered waiting pulls](waiting-pull-without-barrier.md)
@@ -462,8 +559,11 @@
 - [A node did not recognize its own witness](witness-depends-on-spelling.md)
 - [A voter stayed without a witness after a write error](witness-is-not-restored.md)
 - [The witness on a former host hid a rollback](witness-of-former-host.md)
+- [A command was forwarded although no worker could reproduce its context](worker-cannot-reproduce-context.md)
 - [A write discards the resolutions of an unfinished merge](write-discards-partial-resolution.md)
+- [A write to a copy in a table without a primary key made the merge panic](write-to-keyless-copy-panics.md)
 - [A child or a delete missed the row that an undeliverable commit had given its key](writes-after-undeliverable-key-change.md)
 - [An undone delete restored its row with the wrong cells and children](writes-behind-undone-deletes.md)
 - [Writes of earlier releases redirected a concurrent write](writes-of-earlier-releases-redirect-write.md)
 - [Updates of and references to two identical late inserts go to one row](writes-to-identical-late-inserts-share-row.md)
+- [A clone that had read a wrong tail got no warning](wrong-tail-without-warning.md)

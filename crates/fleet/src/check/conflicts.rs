@@ -38,9 +38,9 @@ impl<'a> ContestedCells<'a> {
     pub fn check_reports(&self, history: &History, verdict: &mut Verdict) {
         let mut records_by_clone: HashMap<u32, Vec<&Record>> = HashMap::new();
         let mut pending_counts: HashMap<u32, u64> = HashMap::new();
-        // A power loss can repeat a resolution's report, with the same ID.
-        let mut counts_by_outcome: HashMap<&str, u64> = HashMap::new();
-        for record in history.records {
+        // A power loss can repeat a resolution's report, with the same ID. This has the index and the count of the first.
+        let mut reports_by_outcome: HashMap<&str, (usize, u64)> = HashMap::new();
+        for (index, record) in history.records.iter().enumerate() {
             records_by_clone.entry(record.clone).or_default().push(record);
             match &record.operation {
                 Operation::Commit(edit) if edit.is_contested => {
@@ -55,10 +55,12 @@ impl<'a> ContestedCells<'a> {
                     };
                     let (mut limit, count) =
                         (limit.unwrap_or(0), record.get_resolved_conflict_count());
-                    for id in output.iter().flat_map(|output| &output.outcome_ids) {
-                        limit += counts_by_outcome.get(id.as_str()).unwrap_or(&0);
-                        counts_by_outcome.entry(id).or_insert(count);
-                    }
+                    let ids = output.iter().flat_map(|output| &output.outcome_ids);
+                    let mut first_reports: HashMap<usize, u64> = ids
+                        .map(|id| *reports_by_outcome.entry(id).or_insert((index, count)))
+                        .collect();
+                    first_reports.remove(&index);
+                    limit += first_reports.values().sum::<u64>();
                     verdict.add_check(Promise::NoFalseErrors, count <= limit, || {
                         let sync = describe_record(record);
                         format!("{sync} resolved {count} conflicts for {limit} contested writes")

@@ -31,7 +31,7 @@ All but the kept ones were rejected on paper.
 | | **A later one with the same user name or author** | Kept. The order comes from the ledger's counter, and not from a clock |
 | When has a client of `serve` received a result? | When it sends its next message | If `serve` is killed while the client is idle, the next sync repeats the previous result. A client whose next write was never read takes that for its own |
 | | When the write succeeds | A write to a socket that the client has closed succeeds |
-| | **When the write succeeds, and no end of the stream or `Terminate` was waiting** | Kept. A new connection's first sync waits for the running requests of its name, and up to 1 s for their connections to close |
+| | **When the write succeeds, and no end of the stream or `Terminate` was waiting** | Kept. A new connection's first sync waits for the [running writes of its name](../bugs/fixed/sync-overtakes-abandoned-write.md), and up to 1 s for their connections to close |
 | How does a sync report a lost claim? | Only in a field | Programs take a successful sync for a won claim |
 | | By failing at once, as before | Another agent's sync must continue, and a `sql --sync` would leave its commit unpushed |
 | | **It completes, and then fails once for the claim's requester** | Kept. Only the newest claim does that, so an old loss cannot pass for that of a later claim |
@@ -67,5 +67,5 @@ These are counts from the simulated disk. Nothing was timed.
 - Commands have no identity, and neither have connections of one name after their process has died. The first sync receives all of
   their outcomes. The IDs and commit messages tell them apart.
 - A pool that syncs on another connection than the one with the error receives nothing.
-- `serve` cannot tell that a client is gone while its host is silent, or while its script still waits for a free request.
+- `serve` cannot tell that a client is gone while its host is silent, or that it [has not read a result](../bugs/open/unread-result-of-serve.md).
 - The leader's resolution of a push whose reply was lost goes to the next sync that has a reader, because commits belong to the clone.

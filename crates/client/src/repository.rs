@@ -119,6 +119,17 @@ impl Repository {
         Ok(Self { storage: self.storage.create_session(name)?, ..self.clone() })
     }
 
+    /// Makes the next session with this one's name wait for its statements until the result is dropped, and
+    /// inherit their outcomes. A single statement or script does that by itself.
+    pub fn begin_call(&self) -> Option<crate::CallGuard> {
+        self.storage.begin_call()
+    }
+
+    /// Leaves the undelivered outcomes of this session to a later one, although it has not been dropped.
+    pub fn close_session(&self) {
+        self.storage.get_requester().close_session();
+    }
+
     /// Returns the receipt for the outcomes that the calls of this handle have returned since the last one,
     /// if it [defers its receipts](Options::defers_receipts). Unless `includes_results`, the reader gets
     /// only the errors of those calls, so the outcomes in their results are reported again.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use pgwire::messages::terminate::MESSAGE_TYPE_BYTE_TERMINATE;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
 use rustls::{ServerConfig, ServerConnection};
 
@@ -18,6 +19,8 @@ use crate::error::{Result, WireError, sqlstate};
 /// The type byte and the length, which counts itself.
 pub(crate) const HEADER_BYTES: usize = 5;
 const BUFFER_BYTES: usize = 64 << 10;
+/// More than the buffers of two sockets hold, which is all that a client can have sent before it left.
+const MAX_READ_AHEAD_BYTES: usize = 16 << 20;
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// Returns the length of the message that starts with `header`, including the header.
@@ -96,19 +99,27 @@ impl Transport {
                 return Ok(Some(message));
             }
             self.flush()?;
-            let buffer = &mut self.read_buffer;
-            let result = match &mut self.tls {
-                Some(tls) => rustls::Stream::new(tls, &mut self.socket).read(buffer),
-                None => self.socket.read(buffer),
-            };
-            match result {
-                Ok(0) => return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
-                Ok(length) => self.input.extend_from_slice(&buffer[..length]),
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
-                Err(error) => return Err(error.into()),
+            if !self.read_input()? {
+                return Ok(None);
             }
         }
+    }
+
+    /// Appends one read to the input. Returns false after a timeout, and fails at the end of the stream.
+    fn read_input(&mut self) -> io::Result<bool> {
+        let buffer = &mut self.read_buffer;
+        let result = match &mut self.tls {
+            Some(tls) => rustls::Stream::new(tls, &mut self.socket).read(buffer),
+            None => self.socket.read(buffer),
+        };
+        match result {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(length) => self.input.extend_from_slice(&buffer[..length]),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+            Err(error) => return Err(error),
+        }
+        Ok(true)
     }
 
     /// Waits for the next message and leaves it for [`Transport::receive`].
@@ -150,17 +161,16 @@ impl Transport {
     /// Returns whether the client has already closed the connection or said that it will. It does not wait,
     /// and sends nothing.
     pub fn is_closing(&mut self) -> bool {
-        if self.peeked.is_empty() {
-            let output = std::mem::take(&mut self.output);
-            let message =
-                self.socket.set_nonblocking(true).map(|()| self.receive_unless_timed_out());
-            self.output = output;
-            let (Ok(Ok(message)), Ok(())) = (message, self.socket.set_nonblocking(false)) else {
-                return true;
-            };
-            self.peeked.extend(message);
-        }
-        matches!(self.peeked.front(), Some(PgWireFrontendMessage::Terminate(_)))
+        // The end of the stream follows the rest of a pipeline.
+        let result = self.socket.set_nonblocking(true).and_then(|()| {
+            while self.input.len() < MAX_READ_AHEAD_BYTES && self.read_input()? {}
+            Ok(())
+        });
+        let is_terminating = match self.peeked.front() {
+            Some(message) => matches!(message, PgWireFrontendMessage::Terminate(_)),
+            None => self.input.first() == Some(&MESSAGE_TYPE_BYTE_TERMINATE),
+        };
+        self.socket.set_nonblocking(false).and(result).is_err() || is_terminating
     }
 
     /// Enforces the size limit, and refuses SQL that is not UTF-8, which the decoder would alter.

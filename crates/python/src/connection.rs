@@ -21,6 +21,8 @@ const MAX_CACHED_TEXT_LENGTH: usize = 16 << 10;
 #[pyclass(frozen, module = "anabranch._native")]
 pub struct Connection {
     repository: client::Repository,
+    /// An interrupted call keeps this alive, so that the next connection shares it and can wait for that call.
+    shared_repository: Arc<Py<PyAny>>,
     session: Arc<Mutex<client::Connection>>,
     interrupt: InterruptHandle,
     /// By text, each with its number of parameters.
@@ -54,12 +56,13 @@ impl QueryResult {
 }
 
 impl Connection {
-    pub fn new(repository: client::Repository) -> Result<Self> {
+    pub fn new(repository: client::Repository, shared_repository: Py<PyAny>) -> Result<Self> {
         let session = repository.connect_sql()?;
         let interrupt = session.get_interrupt_handle();
         interrupt.set_poll(poll_signals);
-        let session = Arc::new(Mutex::new(session));
-        Ok(Self { repository, session, interrupt, statements: Mutex::default() })
+        let (session, shared_repository) =
+            (Arc::new(Mutex::new(session)), shared_repository.into());
+        Ok(Self { repository, shared_repository, session, interrupt, statements: Mutex::default() })
     }
 
     /// Runs a call that may wait for the network. A signal cancels its running statement.
@@ -69,7 +72,9 @@ impl Connection {
         call: impl FnOnce(&mut client::Connection) -> Result<T> + Send + 'static,
     ) -> PyResult<Delivery<T>> {
         let (repository, session) = (self.repository.clone(), Arc::clone(&self.session));
+        let shared_repository = Arc::clone(&self.shared_repository);
         let run = move || {
+            let _shared_repository = shared_repository;
             let mut session = session.lock();
             Ok(Delivery::new(&repository, call(&mut session)))
         };

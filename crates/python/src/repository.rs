@@ -112,8 +112,12 @@ impl Repository {
         })
     }
 
-    fn connect(&self, python: Python) -> PyResult<Connection> {
-        self.run(python, |repository| Connection::new(repository.clone()))
+    fn close_session(&self) {
+        self.0.close_session();
+    }
+
+    fn connect(&self, python: Python, shared_repository: Py<PyAny>) -> PyResult<Connection> {
+        self.run(python, |repository| Connection::new(repository.clone(), shared_repository))
     }
 
     fn sync(&self, python: Python, on_conflict: String, should_migrate: bool) -> PyResult<String> {

@@ -1,7 +1,8 @@
 //! Lets a session receive the outcome of an earlier one whose client has stopped waiting.
 //!
 //! A server notices that a client has left only when its statement ends. The client's next connection can
-//! sync before that, and would then find no outcome although the write takes effect.
+//! sync before that, and would then find no outcome although the write takes effect. The same holds for a
+//! command, because the daemon's worker that runs a killed one keeps its locks until it has exited.
 
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -25,20 +26,20 @@ enum Activity {
     RunsRequest,
 }
 
-/// Precedes a sync, and waits only in the first one of a session. It releases the clone's lock meanwhile.
+/// Precedes a sync, and waits only in the first one of a session or a command. It releases the clone's lock meanwhile.
 pub(crate) fn wait_for_earlier_sessions(mut update: Update) -> Result<Update> {
     let storage = update.storage.clone();
     let requester = storage.get_requester();
-    if !requester.is_session() || requester.has_waited.load(Ordering::Relaxed) {
+    if !requester.defers_receipts || requester.has_waited.load(Ordering::Relaxed) {
         return Ok(update);
     }
     let (start_time, timeout) = (Instant::now(), storage.get_options().lock_timeout);
-    let mut close_deadline = None;
+    let (ticket_count, mut close_deadline) = (update.state.delivery.ticket_count, None);
     loop {
         // The sync reports a record that cannot be read.
-        match find_activity(&update).unwrap_or(Activity::Finished) {
+        match find_activity(&update, ticket_count).unwrap_or(Activity::Finished) {
             Activity::RunsRequest if start_time.elapsed() >= timeout => {
-                let message = format!("an earlier connection has run a script for {timeout:?}");
+                let message = format!("an earlier client has run a write for {timeout:?}");
                 return Err(Error::refuse(ErrorCode::Unavailable, message));
             }
             Activity::RunsRequest => {}
@@ -56,12 +57,19 @@ pub(crate) fn wait_for_earlier_sessions(mut update: Update) -> Result<Update> {
     }
 }
 
-fn find_activity(update: &Update) -> Result<Activity> {
+/// `ticket_count` is that of the sync's start. A command does not wait for later ones, which may never cease.
+fn find_activity(update: &Update, ticket_count: u64) -> Result<Activity> {
+    let requester = update.storage.get_requester();
+    if requester.earlier_calls.iter().any(|call| !call.has_ended()) {
+        return Ok(Activity::RunsRequest);
+    }
     // A running claim has already delayed `update`.
     let claimed = update.read_claim()?.map(|claim| claim.ticket);
     let others = update.list_settled_tickets()?.chain(claimed).map(|ticket| (ticket, false));
     let mut tickets = Vec::from_iter(update.list_script_tickets()?.into_iter().chain(others));
-    tickets.retain(|(ticket, _)| update.storage.get_requester().can_inherit(ticket));
+    tickets.retain(|(ticket, _)| {
+        requester.can_inherit(ticket) && (requester.is_session() || ticket.sequence < ticket_count)
+    });
     if tickets.iter().any(|(_, is_running)| *is_running) {
         return Ok(Activity::RunsRequest);
     }

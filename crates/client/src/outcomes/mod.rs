@@ -11,6 +11,7 @@ mod ledger;
 mod receipts;
 mod report;
 mod requester;
+mod running_calls;
 
 use std::fmt;
 
@@ -23,6 +24,8 @@ pub use self::receipts::Receipt;
 pub(crate) use self::report::deliver_report;
 pub use self::requester::Reservation;
 pub(crate) use self::requester::{Requester, Ticket};
+pub use self::running_calls::CallGuard;
+pub(crate) use self::running_calls::RunningCalls;
 use crate::{Error, ResultSet, WriteListing};
 
 /// Identifies the outcome of a claim, a script or a resolution. A repeated report has the same ID.

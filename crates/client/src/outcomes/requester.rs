@@ -9,6 +9,7 @@ use anabranch_store::Lock;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::running_calls::RunningCall;
 use super::{OutcomeId, Receipt};
 use crate::storage::{CloneState, CloneStorage, Stores};
 use crate::{Error, Result};
@@ -23,7 +24,7 @@ enum Owner {
     Unknown,
     /// Any handle that is no session.
     Command,
-    /// A session of this name that began after the record was created.
+    /// A session of this name that began after the call that made the request.
     Session(String),
 }
 
@@ -45,17 +46,22 @@ impl Ticket {
     }
 }
 
+type RetainedLocks = BTreeMap<(u64, OutcomeId), Option<Lock>>;
+
 /// The reader of the reports of a handle.
 pub(crate) struct Requester {
     owner: Owner,
     /// The clone's number of tickets when the session began.
     first_sequence: u64,
-    /// Whether a sync of the session has waited for the earlier ones to close.
+    /// The calls of sessions with its name that were running then. They can issue later tickets.
+    pub(super) earlier_calls: Vec<Arc<RunningCall>>,
+    pub(super) running_call: Mutex<Option<Arc<RunningCall>>>,
+    /// Whether one of its syncs has waited for the earlier requesters.
     pub(super) has_waited: AtomicBool,
     /// Whether the caller confirms each delivery with a [`Receipt`].
-    defers_receipts: bool,
-    /// The locks of a session's undelivered records, by sequence and ID.
-    retained_locks: Mutex<BTreeMap<(u64, OutcomeId), Option<Lock>>>,
+    pub(super) defers_receipts: bool,
+    /// The locks of a session's undelivered records, by sequence and ID. `None` unless it is an open session.
+    retained_locks: Mutex<Option<RetainedLocks>>,
     /// The records that were returned since the last receipt, and whether an error had each.
     returned: Mutex<Vec<(Reservation, bool)>>,
 }
@@ -65,6 +71,8 @@ impl Requester {
         Self {
             owner: Owner::Command,
             first_sequence: 0,
+            earlier_calls: Vec::new(),
+            running_call: Mutex::default(),
             has_waited: AtomicBool::new(false),
             defers_receipts,
             retained_locks: Mutex::default(),
@@ -72,9 +80,25 @@ impl Requester {
         }
     }
 
-    pub fn create_session(name: &str, state: &CloneState) -> Self {
-        let (owner, first_sequence) = (Owner::Session(name.into()), state.delivery.ticket_count);
-        Self { owner, first_sequence, ..Self::create_for_commands(true) }
+    pub fn create_session(name: &str, storage: &CloneStorage) -> Result<Self> {
+        // A call that ends before this list is made has already saved its ticket.
+        let earlier_calls = storage.get_running_calls().list_calls(name);
+        Ok(Self {
+            owner: Owner::Session(name.into()),
+            first_sequence: storage.read_state()?.delivery.ticket_count,
+            earlier_calls,
+            retained_locks: Mutex::new(Some(BTreeMap::new())),
+            ..Self::create_for_commands(true)
+        })
+    }
+
+    /// Implements [`crate::Repository::close_session`].
+    pub fn close_session(&self) {
+        self.retained_locks.lock().take();
+    }
+
+    pub(super) fn get_session_name(&self) -> Option<&str> {
+        if let Owner::Session(name) = &self.owner { Some(name) } else { None }
     }
 
     pub fn is_session(&self) -> bool {
@@ -86,6 +110,7 @@ impl Requester {
         ticket.owner == Owner::Unknown
             || ticket.owner == self.owner
                 && (!self.is_session() || ticket.sequence < self.first_sequence)
+            || self.earlier_calls.iter().any(|call| call.has_outcome(ticket.id))
     }
 }
 
@@ -106,9 +131,9 @@ struct ReservationState {
 impl Drop for ReservationState {
     fn drop(&mut self) {
         if let (Some(lock), Some(&sequence)) = (self.lock.get_mut().take(), self.sequence.get())
-            && let Some(requester) = self.requester.upgrade().filter(|it| it.is_session())
+            && let Some(requester) = self.requester.upgrade()
+            && let Some(locks) = &mut *requester.retained_locks.lock()
         {
-            let mut locks = requester.retained_locks.lock();
             locks.insert((sequence, self.id), lock);
             if locks.len() > MAX_RETAINED_LOCK_COUNT {
                 locks.pop_first();
@@ -180,13 +205,17 @@ impl CloneStorage {
     pub(crate) fn reserve_outcome(&self) -> Result<Reservation> {
         // An unused part of the file of receipts reads as zero.
         let id = OutcomeId(self.get_options().file_system.generate_nonce().max(1));
+        if let Some(call) = &*self.get_requester().running_call.lock() {
+            call.add_outcome(id);
+        }
         Ok(Reservation::new(self.get_requester(), id, try_lock_outcome(&self.get_stores(), id)?))
     }
 
     /// Reserves the record of `ticket`, if this handle is to report it and no running call does.
     pub(super) fn try_reserve_record(&self, ticket: &Ticket) -> Result<Option<Reservation>> {
         let requester = self.get_requester();
-        let mut lock = requester.retained_locks.lock().remove(&(ticket.sequence, ticket.id));
+        let key = (ticket.sequence, ticket.id);
+        let mut lock = requester.retained_locks.lock().as_mut().and_then(|it| it.remove(&key));
         if lock.is_none() && requester.can_inherit(ticket) {
             lock = try_lock_outcome(&self.get_stores(), ticket.id)?.map(Some);
         }

@@ -13,7 +13,7 @@ use anabranch_table::{ChainHash, ColumnType, SchemaVersion, Snapshot, TableId, V
 use parking_lot::Mutex;
 
 use super::claim_result::CopyingSink;
-use super::commit_mode::{CommitSettings, MESSAGE_SETTING, MODE_SETTING};
+use super::commit_mode::{CommitMode, CommitSettings, MESSAGE_SETTING, MODE_SETTING};
 use super::procedures::{Call, describe_partial_effect, explain_error, has_side_effects};
 use super::system_tables::register_system_tables;
 use super::transaction::OpenTransaction;
@@ -298,6 +298,9 @@ impl Connection {
         parameters: &[Value],
         sink: &mut dyn RowSink,
     ) -> Result<Outcome> {
+        let has_outcome = matches!(self.get_commit_mode(), CommitMode::Claim | CommitMode::Remote)
+            && (is_write(statement) || *statement.kind() == StatementKind::Commit);
+        let _call = has_outcome.then(|| self.storage.begin_call());
         self.check_fetches(|connection| connection.execute_statement(statement, parameters, sink))
     }
 
@@ -557,7 +560,7 @@ impl Connection {
                     .then(|| super::tracing::begin_tracing(workspace, statements, parameters));
                 let before = is_write(statement).then(|| transaction.rows.snapshot.clone());
                 let copies_result = transaction.is_claim_script
-                    || is_write(statement) && self.commit_settings.mode == crate::CommitMode::Claim;
+                    || is_write(statement) && self.commit_settings.mode == CommitMode::Claim;
                 let sink: &mut dyn RowSink = match copies_result {
                     true => &mut CopyingSink::new(sink, &mut transaction.claim_result),
                     false => sink,

@@ -68,6 +68,7 @@ impl Connection {
         options: ScriptOptions,
         sink: &mut dyn RowSink,
     ) -> Result<ScriptReport> {
+        let _call = (options.is_claim || options.is_on_remote).then(|| self.storage.begin_call());
         self.check_fetches(|connection| connection.parse_and_run_script(script, options, sink))
     }
 

@@ -21,7 +21,7 @@ use super::{
     BranchState, CloneLock, CloneState, Location, MissingChunkPolicy, OpenStore, StateCache,
     Stores, Workspace, register_complete_clone, try_register_clone,
 };
-use crate::outcomes::Requester;
+use crate::outcomes::{Requester, RunningCalls};
 use crate::{Error, Options, Result};
 
 /// The subdirectory of a clone that holds all of its data.
@@ -56,6 +56,7 @@ struct Inner {
     cache: StateCache,
     scheduler: CollectionScheduler,
     maintenance: Box<dyn Maintenance>,
+    running_calls: RunningCalls,
 }
 
 impl CloneStorage {
@@ -268,13 +269,18 @@ impl CloneStorage {
             scheduler: CollectionScheduler::new(options.garbage_collector.clone()),
             options,
             maintenance,
+            running_calls: RunningCalls::default(),
         };
         Self(inner.into(), requester.into())
     }
 
     /// Implements [`crate::Repository::create_session`].
     pub fn create_session(&self, name: &str) -> Result<Self> {
-        Ok(Self(Arc::clone(&self.0), Requester::create_session(name, &self.read_state()?).into()))
+        Ok(Self(Arc::clone(&self.0), Requester::create_session(name, self)?.into()))
+    }
+
+    pub fn get_running_calls(&self) -> &RunningCalls {
+        &self.0.running_calls
     }
 
     pub fn get_requester(&self) -> &Arc<Requester> {

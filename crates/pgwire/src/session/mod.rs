@@ -10,12 +10,12 @@ mod extended;
 mod suspended;
 
 use std::collections::HashMap;
-use std::io::Write;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_client::{
-    CommitMode, Connection, Receipt, Repository, TransactionStatus, has_side_effects,
+    CallGuard, CommitMode, Connection, Receipt, Repository, TransactionStatus, has_side_effects,
     is_connection_setting,
 };
 use anabranch_sql::{ResultSet, RowSink, Statement, StatementKind};
@@ -53,6 +53,8 @@ pub(crate) struct Session<'a> {
     repository: Repository,
     /// The outcomes in the responses that the client has not been sent yet.
     receipts: Vec<Receipt>,
+    /// Set while an implicit transaction that ends as a claim awaits or holds the clone's lock.
+    claim_call: Option<CallGuard>,
     portals: HashMap<String, Portal>,
     cursors: HashMap<String, Cursor>,
     /// The schema version of the connection when it was last told that the clone has another.
@@ -119,6 +121,7 @@ impl<'a> Session<'a> {
             },
             repository,
             receipts: Vec::new(),
+            claim_call: None,
             portals: HashMap::new(),
             cursors: HashMap::new(),
             outdated_version: None,
@@ -178,6 +181,7 @@ impl<'a> Session<'a> {
     }
 
     fn release_provisional_lock(&mut self) -> Result<()> {
+        self.claim_call = None;
         if self.lock_deadline.take().is_some() {
             self.executor.connection.release_lock()?;
             self.transport.set_write_timeout(None)?;
@@ -215,7 +219,11 @@ impl<'a> Session<'a> {
     fn flush_responses(&mut self) -> Result<()> {
         let is_abandoned = !self.receipts.is_empty() && self.transport.is_closing();
         self.transport.flush()?;
-        self.receipts.drain(..).filter(|_| !is_abandoned).for_each(Receipt::confirm);
+        if is_abandoned {
+            // The next connection would not wait for the later writes of a pipeline, so they must not run.
+            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+        }
+        self.receipts.drain(..).for_each(Receipt::confirm);
         Ok(())
     }
 
@@ -305,6 +313,9 @@ impl<'a> Session<'a> {
         self.begin_statement(command)?;
         let connection = &mut self.executor.connection;
         if is_exclusive {
+            if connection.get_commit_mode() == CommitMode::Claim {
+                self.claim_call = self.repository.begin_call();
+            }
             connection.begin_exclusive_transaction()?;
             self.transport.set_write_timeout(Some(LOCKED_WRITE_TIMEOUT))?;
         } else {
@@ -317,6 +328,7 @@ impl<'a> Session<'a> {
     /// Commits the implicit transaction, or rolls it back if it has failed.
     fn end_implicit_transaction(&mut self) -> Result<()> {
         self.lock_deadline = None;
+        let _claim_call = self.claim_call.take();
         if !std::mem::take(&mut self.is_transaction_implicit) {
             return Ok(());
         }

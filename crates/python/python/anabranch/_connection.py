@@ -72,8 +72,6 @@ class CloneSettings(NamedTuple):
 
 
 class _Handles(NamedTuple):
-    # Keeps the entry of `_repositories`.
-    shared_repository: _native.Repository
     repository: _native.Repository
     session: _native.Connection
     process_id: int
@@ -97,7 +95,8 @@ class Connection:
         self.autocommit = autocommit
         self._settings = settings
         own = repository.create_session()
-        self._handles: _Handles | None = _Handles(repository, own, own.connect(), os.getpid())
+        # The session keeps the entry of `_repositories`.
+        self._handles: _Handles | None = _Handles(own, own.connect(repository), os.getpid())
 
     @property
     def in_transaction(self) -> bool:
@@ -137,7 +136,10 @@ class Connection:
 
     def close(self) -> None:
         """Discards the open transaction, and makes later calls fail."""
-        self._handles = None
+        handles, self._handles = self._handles, None
+        # The traceback of an error can still refer to the session.
+        if handles is not None and handles.process_id == os.getpid():
+            handles.repository.close_session()
 
     def create_commit(self, message: str) -> str | None:
         """Ends the open transaction, and commits all uncommitted changes of the clone with it.

@@ -7,22 +7,31 @@ The independent check of the fixes of limits, by a model, from reading the propa
 ## How it showed
 
 `main` deleted the row with the key `'01234'`, and converted the key to `INTEGER`. An older branch ran `migrate --from-branch origin/main`,
-`merge origin/main` and `push --upgrade`. It then had the deleted row again, as 1234 (`migration/following_branch_keeps_deleted_row`). No release has this bug.
+`merge origin/main` and `push --upgrade`. It then had the deleted row again, as 1234 (`migration/following_branch_keeps_deleted_row`).
+
+A branch that had edited most rows of a table, and had not merged yet, was also refused for such an inherited value
+(`migration/following_branch_refused_for_inherited_row`). No release has either bug.
 
 ## Cause
 
 [The check of a following branch](trial-branch-skips-checks.md) propagates a lenient run with the strict plan. A sorted step finds the
 results that it has to remove by evaluating the previous input. The strict plan rejected that row, so the step found no result to remove.
+A large difference instead repeated the strict step on all rows.
 
 ## Fix
 
-A sorted step runs again on all rows if it cannot evaluate a previous row.
+While a run is propagated, a strict conversion accepts each cell that the run's input has too. That holds for the previous rows, for the changed
+ones, and for a repeated step. A sorted step that still cannot evaluate a previous row runs again on all rows. The checkpoints of such a step are identified by that input as well.
+
+## Cost
+
+One lookup for each value that the conversion would have rejected.
 
 ## What is left
 
-A branch that has not merged the correction yet can be refused for an inherited value
-(`migration/following_branch_refused_for_inherited_row` and `migration/following_branch_refused_for_merged_row`).
+A value that the branch has merged from `main` after its creation is not taken as inherited. The switch is then refused unless the branch has
+merged the correction first, as the manual's order of commands does (`migration/following_branch_refused_for_merged_row`).
 
 ## Tests
 
-The script.
+The two scripts.

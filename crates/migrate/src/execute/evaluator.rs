@@ -95,6 +95,11 @@ impl<'a> Evaluator<'a> {
         })
     }
 
+    /// Exempts from a strict conversion each source cell that `input` has too.
+    pub fn accept_cells_of(&mut self, input: Option<&'a Snapshot>) {
+        self.builder.accepted_input = input.map(|input| (self.context.nodes(), input));
+    }
+
     pub fn finish(self) -> Failures {
         if let (Some(query), Some(engine)) = (&self.producer.query, self.engine) {
             let mut engines = query.engines.lock();

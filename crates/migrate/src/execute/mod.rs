@@ -67,6 +67,8 @@ pub(crate) struct StepExecutor<'a> {
     input: Snapshot,
     /// The states of at least the steps before this one.
     states: &'a [StepState],
+    /// The input of a run that is being propagated. A strict conversion accepts the cells that it has too.
+    accepted_input: Option<&'a Snapshot>,
 }
 
 /// The input and the result of the same step in the run that is being propagated.
@@ -98,7 +100,7 @@ impl<'a> StepExecutor<'a> {
         states: &'a [StepState],
     ) -> Self {
         let input = Snapshot::from_canonical(step.input_schema.clone(), tables);
-        Self { context, nodes: context.nodes(), step, tables, input, states }
+        Self { context, nodes: context.nodes(), step, tables, input, states, accepted_input: None }
     }
 
     /// Computes the step from its input alone.
@@ -123,6 +125,10 @@ impl<'a> StepExecutor<'a> {
 
     /// Returns the result of [`Self::run`], using `previous` to avoid most of the work.
     pub fn propagate(&self, previous: &Previous<'_>) -> StepResult<StepState> {
+        if self.accepted_input.is_none() && self.step.has_strict_conversions() {
+            let (input, accepted_input) = (self.input.clone(), Some(&previous.input));
+            return StepExecutor { input, accepted_input, ..*self }.propagate(previous);
+        }
         let is_unchanged =
             |table| get_rows_tree(self.tables, table) == get_rows_tree(previous.tables, table);
         let state = match &self.step.operation {
@@ -157,6 +163,10 @@ impl<'a> StepExecutor<'a> {
         // The checkpoints of the lenient step hold rows that this one would reject.
         if self.step.has_strict_conversions() {
             hasher.update(b"strict");
+        }
+        if let Some(accepted) = self.accepted_input {
+            let root = accepted.compute_root_hash(self.nodes)?;
+            hasher.update(&root.0);
         }
         for tree in self
             .step

@@ -188,14 +188,14 @@ impl StepExecutor<'_> {
             if !origins.is_empty() {
                 let mut evaluator =
                     Evaluator::new(self.context, &previous.input, producer, &self.step.table)?;
+                evaluator.accept_cells_of(self.accepted_input);
                 evaluator.evaluate_origins(&origins, &mut |_, (key, _)| {
                     if budget.reserve_row(key.len()) {
                         groups.entry(Key::from_slice(key)).or_default();
                     }
                     Ok(())
                 })?;
-                // A strict conversion rejects rows that a lenient previous run has converted, so their groups
-                // are unknown.
+                // The groups of a rejected previous row are unknown.
                 if !evaluator.finish().is_empty() {
                     return Ok(None);
                 }

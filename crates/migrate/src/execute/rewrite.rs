@@ -31,7 +31,9 @@ impl Edits {
 
 impl StepExecutor<'_> {
     pub(super) fn create_evaluator<'b>(&'b self, producer: &'b Producer) -> Result<Evaluator<'b>> {
-        Evaluator::new(self.context, &self.input, producer, &self.step.table)
+        let mut evaluator = Evaluator::new(self.context, &self.input, producer, &self.step.table)?;
+        evaluator.accept_cells_of(self.accepted_input);
+        Ok(evaluator)
     }
 
     /// Evaluates all origins of `producer` as one stage, and passes each row to `write`.

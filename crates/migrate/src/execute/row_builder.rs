@@ -4,12 +4,13 @@
 
 use anabranch_sql::CheckEvaluator;
 use anabranch_table::{
-    AsValueRef, Cells, DuplicateRule, Key, KeyDeriver, RowReader, TableError, TableSchema, Value,
-    ValueRef,
+    AsValueRef, Cells, DuplicateRule, Key, KeyDeriver, RowReader, Snapshot, TableError,
+    TableSchema, Value, ValueRef,
 };
+use anabranch_tree::NodeStore;
 
 use crate::Result;
-use crate::step::{Cell, Producer, Validation};
+use crate::step::{Cell, Origin, Producer, Validation};
 
 /// The key and the value of a stored row.
 pub(super) type Entry<'a> = (&'a [u8], &'a [u8]);
@@ -44,6 +45,8 @@ pub(super) struct RowBuilder<'a> {
     conversions: Vec<Option<Value>>,
     /// Whether the non-key cells are those of the source, so that its bytes are the encoding.
     keeps_encoding: bool,
+    /// Rows whose cells a strict conversion does not check again.
+    pub accepted_input: Option<(&'a NodeStore, &'a Snapshot)>,
     key: Vec<u8>,
     value: Vec<u8>,
 }
@@ -78,6 +81,7 @@ impl<'a> RowBuilder<'a> {
                 .transpose()?,
             conversions: producer.cells.iter().zip(&table.columns).map(create_conversion).collect(),
             keeps_encoding,
+            accepted_input: None,
             key: Vec::new(),
             value: Vec::new(),
         })
@@ -90,7 +94,7 @@ impl<'a> RowBuilder<'a> {
         source: Option<Entry<'b>>,
         mut results: Option<&mut [Value]>,
     ) -> Result<BuiltRow<'b>> {
-        let Self { producer, table, conversions, .. } = self;
+        let Self { producer, table, conversions, accepted_input, .. } = self;
         if let (Some((key, _)), []) = (source, &producer.cells[..]) {
             return Ok(match &producer.validation {
                 Validation::RejectAll(message) => {
@@ -117,9 +121,19 @@ impl<'a> RowBuilder<'a> {
                 _ => continue,
             };
             let column = &table.columns[index];
+            let is_accepted = || -> Result<bool> {
+                let (Some((nodes, input)), Origin::Row(id), Some((key, _)), Cell::Source(index)) =
+                    (*accepted_input, producer.origin, source, cell)
+                else {
+                    return Ok(false);
+                };
+                let row = input.get_row(nodes, id, &Key::from_slice(key))?;
+                Ok(row.is_some_and(|row| row[*index] == value))
+            };
             if producer.validation == Validation::RejectLostDigits
                 && let Value::Text(text) = &value
                 && column.column_type.loses_digits(text)
+                && !is_accepted()?
             {
                 let message = format!(
                     "converting {} in {}.{} to {} loses a sign, a leading zero or a digit; to accept \

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A branch that follows main's type change is not refused for a row that it inherited, however many other rows it has edited.
-# Cause: the strict plan is propagated from the inherited rows, and a large difference repeats its whole step on all rows.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT, note TEXT)" \
   "$(render_series 30000) INSERT INTO t SELECT i, iif(i = 1, '01234', i), '' FROM series" a agent

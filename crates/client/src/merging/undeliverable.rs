@@ -59,12 +59,19 @@ pub(crate) fn list_undeliverable_commits(
                 && !it.is_resolution_part()
                 && it.message != Commit::RESOLUTION_MESSAGE
         };
+        // The reverts that have restored writes, by the commit of those writes.
+        let mut restoring_ids = HashMap::<CommitId, Vec<CommitId>>::new();
         for revert in missing.iter().filter(is_revert) {
+            for amendment in revert.amendments.iter().filter(|it| it.kind == AmendmentKind::Restore)
+            {
+                restoring_ids.entry(amendment.target).or_default().push(revert.id());
+            }
             let Some(&cause) = causes.get(&revert.id()) else { continue };
             for amendment in revert.amendments.iter().filter(|it| it.kind == AmendmentKind::Retract)
             {
-                if missing_ids.contains(&amendment.target) {
-                    causes.entry(amendment.target).or_insert(cause);
+                let restoring = restoring_ids.get(&amendment.target).into_iter().flatten();
+                for &id in restoring.chain(missing_ids.get(&amendment.target)) {
+                    causes.entry(id).or_insert(cause);
                 }
             }
         }

@@ -396,6 +396,20 @@ impl<'a> PathReader<'a> {
         Ok(needs_all)
     }
 
+    /// Returns whether `view` may lack a write to a source of the base's `cells` whose lineage is released.
+    pub fn may_lack_released_source(self, cells: &Cells, view: View) -> Result<bool> {
+        if self.rows.is_lineage_released(cells.version, cells.row.table)? {
+            return self.retired_sources.may_differ(self, cells, view);
+        }
+        for source in self.rows.list_exact_sources(cells.version, &cells.row)? {
+            let source = self.find_source_cells(cells, &source)?;
+            if source.version.0 > 1 && self.may_lack_released_source(&source, view)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns whether `view` had an undeliverable commit that inserted the row of `cells` or wrote them.
     fn has_omitted_write(self, cells: &Cells, view: View) -> Result<bool> {
         if cells.version >= self.rows.branch.first_live_version {

@@ -11,6 +11,7 @@ use anabranch_table::{Column, ColumnId, Key, MergeRule, Row, TableSchema, Value}
 use itertools::Itertools;
 
 use super::ReferenceCheck;
+use crate::base_view::BaseView;
 use crate::merge::guard::path::{Cells, PathReader, PathWrite, View};
 use crate::merge::guard::window::find_least_prefix;
 use crate::stamp::{Stamp, find_heads};
@@ -33,29 +34,16 @@ impl ColumnWrite<'_> {
 impl ReferenceCheck<'_> {
     pub(super) fn check_concurrent_updates(&mut self) -> Result<()> {
         let Self { check, keys, child, foreign_key, .. } = *self;
-        let columns = child.get_column_indexes(&foreign_key.columns);
-        let columns = Vec::from_iter(columns.filter(|&it| !child.is_key_column(it)));
-        let has_rule = columns.iter().any(|&index| child.columns[index].merge_rule.is_some());
-        if columns.len() <= 1 && !has_rule {
+        if !self.can_merge_writes() {
             return Ok(());
         }
-        let may_have_actions =
-            self.table_changes.is_some_and(|it| it.has_deletes || it.has_key_changes_or_amendments);
+        let has_rule = self.has_merge_rule();
         let mut check_child = |key: &Key| {
-            let row = check.head.get_row(check.rows.reader.nodes, child.id, key)?;
-            let Some(row) = row.filter(|_| self.conflicts.len() < self.max_conflict_count) else {
-                return Ok(());
-            };
-            let cells = self.create_cells(child.id, key, &foreign_key.columns);
-            let path_writes = self.list_present_writes(&cells, has_rule)?;
-            let writes = self.split_writes(&cells, &path_writes)?;
-            let merged = MergedReference { table: child, row: &row, writes, may_have_actions };
-            if merged.has_author()
-                || !self.has_incoming_change(self.read_incoming().list_writes(&cells)?)
-                || self.is_accepted(self.paths, &cells, &path_writes)?
-            {
+            if self.conflicts.len() >= self.max_conflict_count {
                 return Ok(());
             }
+            let cells = self.create_cells(child.id, key, &foreign_key.columns);
+            let Some(causes) = self.find_mixed_writes(&cells)? else { return Ok(()) };
             let columns = child.get_column_names(&cells.columns);
             let reason = format!("has concurrent writes to its reference ({})", columns.join(", "));
             let conflict = check.rows.create_conflict(
@@ -65,9 +53,6 @@ impl ReferenceCheck<'_> {
                 columns,
                 &reason,
             );
-            // A choice discards an update rather than the row.
-            let writes = merged.writes.iter().rev().sorted_by_key(|it| it.write.is_insert);
-            let causes = writes.map(|it| it.write.target.clone()).unique().collect();
             self.conflicts.insert(key.clone(), Conflict { causes, ..conflict });
             Ok(())
         };
@@ -78,6 +63,73 @@ impl ReferenceCheck<'_> {
         }
         keys.visit_logged(child, &foreign_key.columns, &mut check_child)?;
         keys.visit_migrated(child.id, &mut check_child)
+    }
+
+    /// Returns the referring columns that an update can write.
+    fn list_updatable_columns(&self) -> impl Iterator<Item = &Column> {
+        let indexes = self.child.get_column_indexes(&self.foreign_key.columns);
+        indexes.filter(|&it| !self.child.is_key_column(it)).map(|it| &self.child.columns[it])
+    }
+
+    fn has_merge_rule(&self) -> bool {
+        self.list_updatable_columns().any(|it| it.merge_rule.is_some())
+    }
+
+    /// Returns whether concurrent writes to the reference can differ without a cell conflict.
+    pub(super) fn can_merge_writes(&self) -> bool {
+        self.list_updatable_columns().count() > 1 || self.has_merge_rule()
+    }
+
+    /// If no author meant the merged reference `cells`, returns [`Conflict::causes`].
+    pub(super) fn find_mixed_writes(&self, cells: &Cells) -> Result<Option<Vec<WriteTarget>>> {
+        let (nodes, table) = (self.check.rows.reader.nodes, self.child);
+        let Some(row) = &self.check.head.get_row(nodes, table.id, &cells.row.key)? else {
+            return Ok(None);
+        };
+        let may_have_actions =
+            self.table_changes.is_some_and(|it| it.has_deletes || it.has_key_changes_or_amendments);
+        let path_writes = self.list_present_writes(cells, self.has_merge_rule())?;
+        let writes = self.split_writes(cells, &path_writes)?;
+        let merged = MergedReference { table, row, writes, may_have_actions };
+        if (merged.has_author() && !self.may_lack_retired_write(cells, &merged.writes)?)
+            || !self.has_incoming_change(self.read_incoming().list_writes(cells)?)
+            || self.is_accepted(self.paths, cells, &path_writes)?
+        {
+            return Ok(None);
+        }
+        // A choice discards an update rather than the row.
+        let writes = merged.writes.iter().rev().sorted_by_key(|it| it.write.is_insert);
+        Ok(Some(writes.map(|it| it.write.target.clone()).unique().collect()))
+    }
+
+    /// Returns whether each author of `writes` may have had other values in the remaining columns of the
+    /// reference `cells`, because of a write that only released lineage would lead to.
+    fn may_lack_retired_write(&self, cells: &Cells, writes: &[ColumnWrite]) -> Result<bool> {
+        let rows = self.check.rows;
+        if rows.branch.first_live_version.0 <= 1 || !self.paths.may_lack_older_writes() {
+            return Ok(false);
+        }
+        let writes = writes.iter().filter(|it| it.is_effective());
+        let columns = self.list_updatable_columns().map(|it| it.id);
+        let columns = columns.filter(|&id| writes.clone().all(|it| it.column != id)).collect_vec();
+        if columns.is_empty() || writes.clone().next().is_none() {
+            return Ok(false);
+        }
+        let base = BaseView::new(rows.history, rows.branch, cells.version, self.child)?;
+        let Some((_, digest)) = base.get_row(&cells.row.key)? else { return Ok(false) };
+        let history =
+            rows.get_writes().read_key(cells.version, &cells.row, self.paths.first_position)?;
+        let unwritten = Cells { columns, ..cells.clone() };
+        for author in writes.map(|it| &it.write.stamp).dedup() {
+            let own_writes = history.writes.iter().filter(|it| it.stamp == *author);
+            let mut seen_bases = own_writes.filter_map(|it| it.write.observed_base.as_ref());
+            if seen_bases.any(|it| it.digest == digest)
+                || !self.paths.may_lack_released_source(&unwritten, &|it| author.includes(it))?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns the updates of the row that has the key of `cells`, in effect or not, in position order. With

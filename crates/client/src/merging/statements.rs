@@ -77,7 +77,8 @@ impl Merging<'_> {
         }
         let (mut draft, draft_merge) =
             (self.drafts[stop.stage].clone(), stop.to_draft_merge(self.update));
-        runs.check_newer_writes(&changes, &assigned_cells)?;
+        let update_time = choices.is_empty().then_some(draft_merge.header.time);
+        runs.check_newer_writes(&changes, &assigned_cells, update_time)?;
         let (branch, commits) = match choices.is_empty() {
             true => (stop.conflicted.clone(), stop.commits.clone()),
             false => apply_choices(&mut draft, &draft_merge, &runs, &choices, &changes)?,

@@ -39,7 +39,7 @@ use self::restore::{Restore, list_amendments};
 pub use self::rounds::{ResolveOptions, ResolvedMerge};
 pub use self::separation::SeparationOptions;
 use self::sides::Sides;
-pub use self::statements::ExpectedParent;
+pub use self::statements::{AssignedCell, ExpectedParent};
 use crate::{
     Branch, CommitContent, CommitId, Conflict, Conflicted, History, MergeRequest, Result, Timeline,
     WriteId, WriteTarget,

@@ -3,13 +3,13 @@
 //! A statement can choose the very value that the merged row shows. It then changes nothing, but gives
 //! the same result when it starts from the other side's row. The statements therefore run on both.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{Conflict, ConflictKind, Side, WriteTarget};
 use anabranch_sql::{RowSource, Transaction};
-use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableId, TableSchema};
+use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableSchema};
 use itertools::{Itertools, izip};
 
 use super::require_side;
@@ -36,8 +36,8 @@ pub(super) struct StatementRuns<'a> {
     pub moved_rows: BTreeMap<RowId, RowId>,
     /// The parent and the child of each foreign key action in `result`, by their keys in `start`.
     pub actions: Vec<(RowId, RowId)>,
-    /// The parent's table and the child of each of `actions`.
-    pub action_children: BTreeSet<(TableId, RowId)>,
+    /// The parents of `actions`, by the child.
+    pub action_parents: HashMap<RowId, Vec<RowId>>,
     other: Snapshot,
     /// `None` if the statements fail on `other`.
     other_result: Option<Snapshot>,
@@ -75,9 +75,9 @@ impl<'a> StatementRuns<'a> {
         let actions =
             operations.list_links(nodes).map_ok(|[cause, action]| (cause.row, action.row));
         let actions: Vec<_> = actions.try_collect()?;
-        let action_children = actions.iter().map(|it| (it.0.table, it.1.clone())).collect();
+        let action_parents = actions.iter().map(|it| (it.1.clone(), it.0.clone())).into_group_map();
         let other_result = run_statements(&other).ok().map(|it| it.snapshot);
-        Ok(Self { merge, start, result, moved_rows, actions, action_children, other, other_result })
+        Ok(Self { merge, start, result, moved_rows, actions, action_parents, other, other_result })
     }
 
     /// Returns the rows that the statements have changed.

@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::resolve::{ConflictedMerge, ExpectedParent, Resolution};
+use anabranch_history::resolve::{AssignedCell, ConflictedMerge, ExpectedParent, Resolution};
 use anabranch_history::{Changeset, Conflict, ConflictKind, RowDelta, RowWrite, WriteTarget};
 use anabranch_sql::RowSource;
-use anabranch_table::{ColumnId, MergeRule, RowChange, RowId, Snapshot, Value};
+use anabranch_table::{ColumnId, ForeignKeyAction, RowChange, RowId, Snapshot, Value};
 use itertools::Itertools;
 
 use super::SIDE_HINT;
@@ -165,13 +165,31 @@ impl IdentityCheck<'_> {
 
     /// Returns whether a statement or an action has assigned `reference`, whose child was shown as `shown`.
     fn is_assigned(&self, shown: &RowId, reference: &ExpectedParent) -> Result<bool> {
-        let (runs, ExpectedParent { child, foreign_key_index, parent }) = (self.runs, reference);
-        let table = runs.start.schema.require_table(child.table)?;
-        let columns = &table.foreign_keys[*foreign_key_index].columns;
-        Ok(self.read_values(&runs.start, shown, columns)?
-            != self.read_values(&runs.result.snapshot, child, columns)?
-            || runs.has_unchanged_assignment(shown, columns)
-            || runs.action_children.contains(&(parent.table, shown.clone())))
+        let (runs, ExpectedParent { child, foreign_key_index, .. }) = (self.runs, reference);
+        let key = &runs.start.schema.require_table(child.table)?.foreign_keys[*foreign_key_index];
+        let values = self.read_values(&runs.start, shown, &key.columns)?;
+        if values != self.read_values(&runs.result.snapshot, child, &key.columns)?
+            || runs.has_unchanged_assignment(shown, &key.columns)
+        {
+            return Ok(true);
+        }
+        // A statement has undone an action. That must be one of `key`, and not of another foreign key.
+        let parents = runs.action_parents.get(shown).into_iter().flatten();
+        for parent in parents.filter(|it| it.table == key.parent_table) {
+            let (result, columns) = (&runs.result.snapshot, &key.parent_columns);
+            let moved = runs.moved_rows.get(parent).unwrap_or(parent);
+            let is_kept = moved != parent
+                || (self.find_source(parent)?.as_ref() == Some(parent)
+                    && self.read_values(result, parent, &[])?.is_some());
+            let action = if is_kept { key.on_update } else { key.on_delete };
+            if !matches!(action, ForeignKeyAction::NoAction | ForeignKeyAction::Restrict)
+                && self.read_values(&runs.start, parent, columns)? == values
+                && (!is_kept || self.read_values(result, moved, columns)? != values)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns whether a listed conflict says that `child` lacks a parent, which the new row `parent` supplies.
@@ -255,10 +273,12 @@ fn has_column(write: &RowWrite, columns: &[ColumnId]) -> bool {
 impl StatementRuns<'_> {
     /// Fails if a write of a newer schema version would change a value that the statements assign, without
     /// a conflict. `conflicting_cells` are the indexes of the cells that are written even if they are unchanged.
+    /// `update_time` is the time of the statements' commit, unless a choice changes the rows underneath them.
     pub fn check_newer_writes(
         &self,
         changes: &BTreeMap<RowId, RowChange>,
         conflicting_cells: &BTreeMap<RowId, Vec<usize>>,
+        update_time: Option<i64>,
     ) -> Result<()> {
         let (schema, mut cells) = (&self.start.schema, Vec::new());
         if schema.version >= self.merge.merged.get_version() {
@@ -277,15 +297,21 @@ impl StatementRuns<'_> {
                 let is_written =
                     is_changed || conflicting_cells.get(row).is_some_and(|it| it.contains(&index));
                 let is_read = read.assignment.contains(&column.id);
-                let may_be_overridden = match column.merge_rule {
-                    Some(MergeRule::Sum) if is_written => !is_read,
-                    rule if is_written => rule.is_some(),
-                    _ => !is_read && self.has_unchanged_assignment(row, &[column.id]),
-                };
-                cells.extend(may_be_overridden.then(|| (row.clone(), column.id)));
+                if is_written || (!is_read && self.has_unchanged_assignment(row, &[column.id])) {
+                    let update = change.filter(|it| is_changed && it.0.is_some());
+                    let update = update.map(|it| &it.1[index]).zip(update_time);
+                    cells.push(AssignedCell {
+                        row,
+                        column: column.id,
+                        is_written,
+                        is_read,
+                        update,
+                    });
+                }
             }
         }
-        let Some((row, column)) = self.merge.find_cell_with_newer_write(schema.version, &cells)?
+        let Some(AssignedCell { row, column, .. }) =
+            self.merge.find_cell_with_newer_write(schema.version, &cells)?
         else {
             return Ok(());
         };

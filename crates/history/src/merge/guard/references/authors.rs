@@ -61,6 +61,9 @@ impl WriteCheck<'_> {
                 parent: check.create_cells(parent.table, &parent.key, &foreign_key.parent_columns),
                 values,
             };
+            if check.can_merge_writes() && check.find_mixed_writes(&reference.child)?.is_some() {
+                return Ok(Some(expected));
+            }
             // That the reference was valid at the start of the window says nothing about another parent.
             if !check.has_referenced_values(&reference)? {
                 let version_position = rows.branch.get_first_position(rows.version);

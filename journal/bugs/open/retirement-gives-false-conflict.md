@@ -19,3 +19,11 @@ The plan's selecting columns are a smaller set. They do not hold for an irreprod
 
 Seed 3845 of the generator fails with such a conflict for a reference, and is the only one of the seeds 3,600 to 4,799 that fails. By the code,
 `list_input_columns` there takes every column of the joined table for an input. That was not confirmed.
+
+## A second case
+
+The independent test of the fixes of merges found `migration/retirement_gives_false_conflict_for_unrelated_parent`. A clone migrates while it lacks the rename or
+the delete of any project, and inserts a comment on an issue whose key comes from its project's. That conflicts after a retirement, which must be forced if the
+remote knows the clone. The code before [the guard failed closed](../../decisions/identity-fails-closed.md) merged it, as it did a comment on the wrong issue.
+
+Without lineage, the guard cannot tell which project fed the key. Recording the redirects of the commits from before an upgrade would tell. It was not attempted.

@@ -95,6 +95,7 @@ fn child_of_a_third_clone_conflicts_with_the_replacement_of_its_parent() {
     }
 }
 
+/// Statements that give a child another parent must assign its reference.
 #[test]
 fn sql_gives_a_child_to_the_row_that_it_has_made_of_both_inserts() {
     let resolutions = [

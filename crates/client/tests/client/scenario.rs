@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anabranch_client::{
-    ConflictPolicy, ErrorCode, ListedWrite, MigrationSource, ResetMode, Result, RowDifference,
-    SchemaVersion, Side, Value,
+    ConflictPolicy, ErrorCode, ListedWrite, MigrationSource, ResetMode, ResolveReport, Result,
+    RowDifference, SchemaVersion, Side, Value,
 };
 use itertools::Itertools;
 
@@ -160,6 +160,13 @@ fn run_lines(schema: &str, rows_sql: &str, lines: &[&str]) {
     }
 }
 
+/// Runs `resolve --sql`, and asserts that a refusal changes neither the rows nor the conflicts.
+pub fn resolve_with_checked_refusal(clone: &TestClone, sql: &str) -> Result<ResolveReport> {
+    let read_state = || (clone.get_root(), clone.list_conflicts().ok());
+    let state = read_state();
+    clone.resolve_with_sql(sql).inspect_err(|error| assert_eq!(read_state(), state, "{error}"))
+}
+
 fn parse_policy(name: &str) -> ConflictPolicy {
     match name {
         "ours" => ConflictPolicy::Choose(Side::Ours),
@@ -248,13 +255,13 @@ impl Scenario {
                     discarded.extend(clone.resolve(side, table, &key)?.writes.discarded);
                 }
                 _ => {
-                    let report = clone.resolve_with_sql(argument)?;
+                    let report = resolve_with_checked_refusal(clone, argument)?;
                     assert_eq!(report.remaining_count, 0);
                     discarded.extend(report.writes.discarded);
                 }
             },
             // Unlike `resolve`, the statements need not resolve every conflict.
-            "attempt" => _ = clone.resolve_with_sql(argument)?,
+            "attempt" => _ = resolve_with_checked_refusal(clone, argument)?,
             "conflicts" => {
                 return Ok(clone.list_conflicts()?.iter().map(|it| it.kind.as_str()).join(", "));
             }

@@ -4,7 +4,7 @@ mod aborts;
 
 use anabranch_client::{ConflictPolicy, ErrorCode, ResetMode, RowDifference, Side};
 
-use crate::scenario::{run_scenario, run_scenario_with_migrations};
+use crate::scenario::{resolve_with_checked_refusal, run_scenario, run_scenario_with_migrations};
 use crate::support::{Remote, assert_fails, copy_directory};
 
 const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT, peak INTEGER MERGE MAX,
@@ -548,16 +548,25 @@ fn abort_of_an_unrelated_migration_changes_no_row_after_a_resolution() {
         clone.migrate_to(2);
         newer_writes.iter().for_each(|sql| write(sql));
         let last_id = clone.read_log(None).unwrap().next().unwrap().unwrap().id;
+        let mut later_edit = None;
+        let assert_refused = || {
+            let error = resolve_with_checked_refusal(&clone, resolution).unwrap_err();
+            assert_eq!(error.get_code(), ErrorCode::Usage, "{case:?}");
+            assert!(error.to_string().contains("row id = 1 of t"), "{case:?}: {error}");
+        };
         if clone.pull(None, ConflictPolicy::Stop).is_err() && resolution.contains(' ') {
-            // Committed updates of the newer version would override the cells that have a merge rule.
+            // An assignment that a committed update of the newer version would override is refused. The hint
+            // is to make it once the merge is complete.
             let may_override = newer_writes[0].starts_with("UPDATE") && ending != "uncommitted";
             if may_override && their_write.contains("DELETE") && resolution.contains("DO UPDATE") {
-                assert_fails(clone.resolve_with_sql(resolution), ErrorCode::Usage);
+                assert_refused();
+                later_edit = Some(resolution);
             } else if may_override
                 && newer_writes[0].contains("peak")
                 && resolution.contains("peak = 5")
             {
-                assert_fails(clone.resolve_with_sql(resolution), ErrorCode::Usage);
+                assert_refused();
+                later_edit = Some("UPDATE t SET peak = 5");
                 clone.resolve_with_sql(&resolution.replace("peak = 5, ", "")).unwrap();
             } else {
                 clone.resolve_with_sql(resolution).unwrap();
@@ -574,6 +583,17 @@ fn abort_of_an_unrelated_migration_changes_no_row_after_a_resolution() {
                 assert!(error.get_hint().unwrap().contains("merge --abort"), "{case:?}");
                 clone.abort_merge().unwrap();
                 clone.pull(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+            }
+        }
+        if let Some(sql) = later_edit {
+            clone.run_sql(sql);
+            clone.commit("later edit").unwrap();
+            let expected_title = if resolution.contains("'both'") { "both" } else { "a" };
+            if sql == resolution {
+                assert_eq!(clone.query("SELECT title FROM t"), expected_title, "{case:?}");
+            }
+            if sql.contains("peak = 5") {
+                assert_eq!(clone.query("SELECT peak FROM t"), "5", "{case:?}");
             }
         }
         if ending == "revert" && clone.revert(&last_id.to_string()).is_err() {

@@ -282,6 +282,7 @@ fn statement_at_an_older_version_conflicts_with_a_newer_delete_of_its_row() {
 }
 
 /// The resolution moves the event and discards a write of version 1. The revert retracts the moved event.
+/// A reverted write never returns, so the reverted commit is undeliverable too.
 #[test]
 fn revert_of_a_row_that_an_undeliverable_resolution_has_moved_is_undeliverable() {
     let schema = format!(

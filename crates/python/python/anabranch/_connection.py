@@ -91,7 +91,9 @@ class Connection:
     in the clone, `create_commit` records them in the history, and `sync` delivers them.
     """
 
-    def __init__(self, repository: _native.Repository, settings: Settings, autocommit: bool) -> None:
+    def __init__(
+        self, repository: _native.Repository, settings: Settings, autocommit: bool
+    ) -> None:
         self.autocommit = autocommit
         self._settings = settings
         own = repository.create_session()

@@ -14,7 +14,7 @@ The header was the record that named the most columns under any delimiter, and u
 
 ## Fix
 
-The first record of several fields that all name columns is the header. If the first candidate is less than that, it may be a title, but a later one must start a record under its delimiter too.
+The first record of several fields that all name columns is the header, [unless it is a title](title-of-column-names-becomes-header.md). If the first candidate is less than that, it may be a title, but a later one must start a record under its delimiter too.
 
 ## Attempts that failed
 

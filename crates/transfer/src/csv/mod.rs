@@ -3,7 +3,7 @@
 mod syntax;
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io::Read;
 
 use anabranch_table::{ColumnType, Value};
@@ -40,7 +40,7 @@ pub(crate) struct CsvParser<'a> {
 
 impl<'a> CsvParser<'a> {
     /// Consumes `blocks` up to the end of the header: of the first records under each delimiter,
-    /// the first that has only names of columns, or else the one that names the most.
+    /// the one that names the most columns and is no row below an earlier header.
     pub fn read_header(
         columns: Columns<'a>,
         blocks: &mut BlockReader<impl Read>,
@@ -168,13 +168,15 @@ fn locate_header(columns: &Columns<'_>, text: &str) -> Option<(Dialect, usize)> 
         Some(delimiter) => vec![delimiter],
         None => [columns.options.format.get_delimiter()].into_iter().chain(DELIMITERS).collect(),
     };
-    let (mut candidates, mut record_starts) = (Vec::new(), HashSet::new());
+    let (mut candidates, mut field_counts) = (Vec::new(), HashMap::new());
     for delimiter in delimiters {
         let mut reader = RecordReader::new(Dialect { delimiter, is_padded: false }, text, 1);
         for position in 0..MAX_HEADER_POSITION {
             let Some((line, syntax)) = reader.read_record() else { break };
-            record_starts.insert((delimiter, line));
             let fields = &reader.fields;
+            // A row can end with surplus blank fields.
+            let min_count = fields.iter().rposition(|it| !it.is_blank()).map_or(0, |last| last + 1);
+            field_counts.insert((delimiter, line), min_count..=fields.len());
             let count = fields.iter().filter_map(|field| columns.find_column(&field.text)).count();
             if syntax.is_ok() && count > 0 {
                 let mut later =
@@ -193,8 +195,13 @@ fn locate_header(columns: &Columns<'_>, text: &str) -> Option<(Dialect, usize)> 
     let first = candidates.iter().min_by_key(|it| (it.line, Reverse(it.count), it.is_unsplit))?;
     // The first candidate may be a title. No line of its quoted fields is a header, though.
     let is_eligible = |header: &&Header| {
+        let Some(counts) = field_counts.get(&(first.dialect.delimiter, header.line)) else {
+            return false;
+        };
+        // A complete header yields only to another one, which would not be a valid row below it.
         header.line == first.line
-            || !first.is_complete && record_starts.contains(&(first.dialect.delimiter, header.line))
+            || !first.is_complete
+            || header.is_complete && !counts.contains(&first.count)
     };
     let eligible = candidates.iter().filter(is_eligible);
     let best = eligible.min_by_key(|it| (Reverse(it.count), it.position, it.is_unsplit))?;

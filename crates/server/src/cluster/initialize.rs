@@ -90,7 +90,7 @@ pub fn initialize_cluster(directory: &Path, options: &InitOptions) -> Result<Clu
 }
 
 /// Fails unless `path` is absent or an empty directory, such as a mount point.
-fn require_unused(path: &Path) -> Result<()> {
+pub(super) fn require_unused(path: &Path) -> Result<()> {
     let is_empty = |path: &Path| std::fs::read_dir(path).is_ok_and(|mut it| it.next().is_none());
     let has_only_empty_directories = std::fs::read_dir(path)
         .is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(|it| is_empty(&it.path()))));

@@ -12,10 +12,11 @@ use anabranch_protocol::NodeRole;
 use anabranch_store::{FileSystem, IoResultExt, OsFileSystem};
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::initialize::require_unused;
 use super::ports::Reservation;
 use super::{
-    CLUSTER_FILE, ClusterReport, InitOptions, NodeReport, get_cluster_status, initialize_cluster,
-    read_cluster,
+    CLUSTER_FILE, ClusterReport, InitOptions, NodeReport, get_cluster_status, get_node_directory,
+    initialize_cluster, read_cluster,
 };
 use crate::error::{Result, ServerError};
 
@@ -45,6 +46,8 @@ pub fn start_cluster(directory: &Path, options: &UpOptions) -> Result<ClusterRep
     // The reservations last until the nodes listen.
     let reservations;
     if !directory.join(CLUSTER_FILE).exists() {
+        // After an interrupted first run, the new addresses would become further nodes of that cluster.
+        require_unused(&get_node_directory(directory, 0))?;
         reservations = reserve_addresses(options)?;
         let addresses = reservations.iter().map(Reservation::get_address).collect();
         initialize_cluster(directory, &InitOptions { addresses, ..InitOptions::default() })?;

@@ -316,9 +316,9 @@ impl<'a> RevisionReader<'a> {
             Err(error)
                 if error.get_code() == ErrorCode::Unavailable && remote.database_id.is_some() =>
             {
-                return self
-                    .check_out_last_fetch(&remote.open_mirrors(stores)?, upstream)?
-                    .ok_or(error);
+                let mirrors = remote.open_mirrors(stores)?;
+                mirrors.record_use();
+                return self.check_out_last_fetch(&mirrors, upstream)?.ok_or(error);
             }
             version => {
                 let version = version?;

@@ -203,7 +203,37 @@ pub struct SyncReply {
     /// accepted commits of a request with a policy and for [`SyncRequest::unreported_commits`].
     pub resolutions: Vec<Commit>,
     /// With a root, the leader that the node knows. It saves a new clone's first push a second connection.
+    #[serde(with = "leader_extension")]
     pub leader_address: Option<String>,
+}
+
+/// Encodes [`SyncReply::leader_address`] as an optional field after the end of the message, which is where
+/// the reply of the build 7ea545e ends. The field is always written, and is empty for `None`.
+mod leader_extension {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    const TAG: u32 = 2;
+
+    pub(super) fn serialize<S: Serializer>(
+        address: &Option<String>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        (TAG, address.as_deref().unwrap_or_default()).serialize(serializer)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<String>, D::Error> {
+        match <(u32, String)>::deserialize(deserializer) {
+            Ok((TAG, address)) => Ok(Some(address).filter(|it| !it.is_empty())),
+            Ok((tag, _)) => {
+                Err(D::Error::custom(format!("the first field has tag {tag}, not {TAG}")))
+            }
+            // The message has ended. The address is only a hint, so a truncated one is ignored too.
+            Err(_) => Ok(None),
+        }
+    }
 }
 
 /// What the remote did with a push.

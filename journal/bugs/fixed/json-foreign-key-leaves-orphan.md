@@ -14,17 +14,18 @@ Keys compare by their text, but the generated search for orphans used `=`, which
 
 ## Fix
 
-In dialect 2, the generated conditions compare JSON keys as text.
+In dialect 3, the generated conditions compare JSON keys as text, and a new file with such a cascade gets that dialect.
 
 ## Attempts that failed
 
-None.
+The first fix compared the text in dialect 2. A migration that 7ea545e6 had published with two such parents then computed other rows, so clones
+found it diverged and copied its result. [An independent test](../../checks/testing-the-fixes-of-inserts-and-types.md) confirmed that.
 
 ## Cost
 
-A published migration of dialect 2 that had met two such parents now computes other rows, and is then [irreproducible](../../../docs/upgrading.md#irreproducible-migrations).
+A published migration of dialect 2 keeps its orphan.
 `REKEY` and key updates through a JSON foreign key are still refused.
 
 ## Tests
 
-migration/json_foreign_key_cascade_leaves_orphan.sh.
+migration/json_foreign_key_cascade_leaves_orphan.sh and release/migration_of_dialect_2_keeps_json_cascade.sh.

@@ -29,6 +29,7 @@ impl Compiler {
     pub(super) fn delete_with_cascades(&mut self, edit: &RowEdit) -> Result<()> {
         self.delete_rows(edit)?;
         let parent = self.get_table(edit.table)?;
+        self.check_cascade_dialect(&parent)?;
         self.reject_restricted_children(&parent)?;
         let is_recursive = |(child, key): &(TableId, ForeignKey)| {
             *child == parent.id && key.get_effect(ParentEvent::Delete) == ChildEffect::Delete
@@ -51,6 +52,20 @@ impl Compiler {
             self.apply_effect(&child, &key, ParentEvent::Delete, &clauses, "")?;
         }
         Ok(())
+    }
+
+    /// Fails if a new file of dialect 2 would search for the children of `parent` by the value of a JSON key.
+    fn check_cascade_dialect(&self, parent: &TableSchema) -> Result<()> {
+        let children = self.list_children(parent.id);
+        let has_json_key = children.iter().any(|(_, key)| {
+            let mut indexes = parent.get_column_indexes(&key.parent_columns);
+            key.get_effect(ParentEvent::Delete) != ChildEffect::Verify
+                && indexes.any(|index| parent.columns[index].column_type == ColumnType::Json)
+        });
+        match has_json_key && self.rules.is_new && self.get_role() == TextRole::Definition {
+            true => Err(MigrateError::MissingDialect),
+            false => Ok(()),
+        }
     }
 
     /// Fails for the rows that refer to a deleted row of `parent` under `ON DELETE RESTRICT`, before
@@ -281,8 +296,9 @@ fn format_match(
         child.get_column_indexes(&key.columns).map(|index| child.columns[index].column_type);
     let terms =
         parent_columns.iter().zip(&columns).zip(types).map(|((left, right), column_type)| {
-            // Keys compare by their text, but `=` in dialect 2 compares JSON by its value.
-            match column_type == ColumnType::Json && role != TextRole::Untranslated {
+            // Keys compare by their text, but from dialect 2 on, `=` compares JSON by its value. Published
+            // migrations of dialect 2 must keep that result.
+            match column_type == ColumnType::Json && role == TextRole::DataMigration {
                 true => format!("CAST({left} AS TEXT) = CAST({right} AS TEXT)"),
                 false => format!("{left} = {right}"),
             }

@@ -8,11 +8,14 @@ const SCHEMA: &str = "
     CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT MERGE LATEST);
     CREATE TABLE tickets (id INTEGER PRIMARY KEY);
     CREATE TABLE grants (job INTEGER REFERENCES jobs, role TEXT, PRIMARY KEY (job, role));
+    CREATE TABLE staging (id INTEGER, kind TEXT);
+    CREATE LOCAL TABLE drafts (id INTEGER PRIMARY KEY, kind TEXT);
     CREATE TABLE hits (page TEXT PRIMARY KEY, plain INTEGER, total INTEGER DEFAULT 0 MERGE SUM)";
 
 const ROWS: &str =
     "INSERT INTO sequences VALUES ('jobs', 1, 1); INSERT INTO jobs VALUES (1, 'lint');
-    INSERT INTO notes VALUES (1, 'first'); INSERT INTO tickets VALUES (1)";
+    INSERT INTO notes VALUES (1, 'first'); INSERT INTO tickets VALUES (1);
+    INSERT INTO staging VALUES (5, 'test')";
 
 const INCREMENT: &str =
     "INSERT INTO hits VALUES ('home', 1, 0) ON CONFLICT DO UPDATE SET plain = plain + 1";
@@ -34,6 +37,12 @@ fn equal_inserts_with_computed_keys_conflict() {
         "INSERT INTO notes SELECT max(id) + 1, 'second' FROM notes",
         "INSERT INTO tickets SELECT max(id) + 1 FROM tickets",
         "INSERT INTO tickets SELECT count(*) + 1 FROM tickets",
+        "INSERT INTO jobs SELECT id + 1, 'build' FROM staging",
+        "INSERT INTO jobs SELECT total + 1, 'build' FROM sequences WHERE EXISTS (SELECT 1 FROM jobs WHERE id = 1)",
+        "INSERT INTO jobs SELECT total + 1, 'build' FROM sequences WHERE (SELECT count(kind) FROM jobs) < 9",
+        "INSERT INTO jobs SELECT max(id) + 1, max(kind) FROM staging",
+        "INSERT INTO jobs SELECT total + 1, name FROM sequences",
+        "INSERT INTO drafts VALUES (7, 'test'); INSERT INTO jobs SELECT id, 'build' FROM drafts",
         "SELECT max(id) FROM tickets; INSERT INTO tickets VALUES (2)",
         "SELECT max(id) FROM notes; INSERT INTO notes VALUES (2, 'second')",
     ] {
@@ -53,6 +62,14 @@ fn inserts_of_one_row_join() {
            WHERE NOT EXISTS (SELECT 1 FROM jobs WHERE kind = 'build')",
         "INSERT INTO jobs SELECT id + 100, body FROM notes",
         "INSERT INTO jobs SELECT DISTINCT total + 1, 'build' FROM sequences",
+        "INSERT INTO jobs SELECT id, kind FROM staging; DELETE FROM staging",
+        "INSERT INTO drafts VALUES (7, 'test'); INSERT INTO jobs SELECT * FROM drafts",
+        "INSERT INTO tickets SELECT * FROM (SELECT DISTINCT id FROM staging)",
+        "INSERT INTO tickets SELECT id FROM staging WHERE id NOT IN (SELECT id FROM tickets)",
+        "INSERT INTO tickets SELECT s.id FROM staging s LEFT JOIN tickets t USING (id) WHERE t.id IS NULL",
+        "INSERT INTO tickets SELECT id FROM staging EXCEPT SELECT id FROM jobs",
+        "INSERT INTO hits SELECT 'page ' || id, 0, 1 FROM staging WHERE true
+           ON CONFLICT DO UPDATE SET total = total + 1",
         "INSERT INTO grants SELECT id, 'admin' FROM jobs",
         "INSERT INTO hits SELECT 'jobs', count(*), 0 FROM jobs",
         "INSERT INTO hits SELECT name, total, 0 FROM sequences",

@@ -21,5 +21,11 @@
 - [Review of the tests that the merge rules replaced](review-of-replaced-tests.md)
 - [A roofline for each target](rooflines.md)
 - [The sandbox fleet on separate machines](sandbox-fleet.md)
+- [Testing the deltas of late rows](testing-the-deltas-of-late-rows.md)
+- [Testing the fixes of clients](testing-the-fixes-of-clients.md)
+- [Testing the fixes of inserts and types](testing-the-fixes-of-inserts-and-types.md)
+- [Testing the fixes of limits](testing-the-fixes-of-limits.md)
+- [Testing the fixes of merges](testing-the-fixes-of-merges.md)
+- [Testing the fixes of operations](testing-the-fixes-of-operations.md)
 - [The upgrade to 0.3.0 from each earlier release](upgrade-from-earlier-releases.md)
 - [Where the time of a sync goes](where-the-time-goes.md)

@@ -36,6 +36,7 @@
 - [A store that did not gain on the fleet kept its low priority](catch-up-without-gain.md)
 - [A CHECK conflict retracted every increment of a counter](check-conflict-retracts-all-increments.md)
 - [A slow `CHECK` on a merged row stalled the pushes of all databases](check-stalls-all-databases.md)
+- [The fault checker took a claim that had run again for a concurrent write](checker-ignores-rerun-of-claim.md)
 - [No fault checker noticed a wrong replay](checkers-miss-wrong-replay.md)
 - [A child that followed `anabranch_commit` took another parent](child-after-commit-function.md)
 - [A child referred to a row that had moved to the key of its parent](child-follows-moved-row.md)
@@ -60,9 +61,11 @@
 - [A claim with `OR IGNORE` or `OR REPLACE` was accepted on stale cells](claim-skips-row-by-stale-cells.md)
 - [A claim whose token was refused stayed in doubt](claim-with-invalid-token.md)
 - [A migration that dropped any row hid newer writes from a resolution](cleanup-migration-hid-newer-writes.md)
+- [A closed Python connection kept its outcome from the next one](closed-python-connection-keeps-outcome.md)
 - [`cluster init` overwrote the authority's key, and the key of the first node](cluster-init-overwrites-secrets.md)
 - [`cluster status` failed once the first admin token was revoked](cluster-status-after-rotation.md)
 - [`cluster status` failed as a whole for one node's expired certificate](cluster-status-fails-for-one-node.md)
+- [`cluster up` added nodes to a cluster whose creation was interrupted](cluster-up-extends-interrupted-cluster.md)
 - [COLLAPSE published a violated foreign key](collapse-leaves-dangling-reference.md)
 - [A collection freed the commits of a clone whose store was moved](collection-of-moved-store.md)
 - [The automatic collector removed the segments of a restored clone](collector-removes-restored-segments.md)
@@ -85,12 +88,14 @@
 - [Two transactions stored one content under two ordinals](concurrent-content-ordinals.md)
 - [The clones of a store each repeated its migration](concurrent-migrates-repeat-work.md)
 - [A child stays deleted if its two parents return concurrently](concurrent-return-of-parents.md)
+- [A condition on the target table hid a key from a counter](condition-hides-counter-key.md)
 - [A push that failed with a conflict had published its migration](conflicted-upgrade-push.md)
 - [A conflict across a migration retracted every increment of a counter](constraint-across-migration-retracts-all-increments.md)
 - [A constraint conflict retracted every write to its cell](constraint-retracts-whole-row.md)
 - [A damaged control file made a backup unrestorable](control-file-blocks-restore.md)
 - [The switch to a type change held all pushes of its branch](conversion-check-holds-pushes.md)
 - [A conversion's map of one column redirected or erased references](conversion-map-redirects-children.md)
+- [A copied integer key made equal inserts conflict](copied-integer-key-stops-equal-inserts.md)
 - [A copy's collection removed its original's unpushed commits](copied-link-to-moved-store.md)
 - [Uncommitted writes of a restored clone applied twice](copied-uncommitted-writes-apply-twice.md)
 - [A copy of a clone after a pull could not sync](copy-after-pull-has-dangling-mirror.md)
@@ -256,6 +261,7 @@
 - [A migration's insert took an edited row for its duplicate](migration-insert-meets-edited-row.md)
 - [A migration ran the Down section of a goose file](migration-runs-down-section.md)
 - [A pull took the rows of another database with the same ID](mirror-of-other-database.md)
+- [A collection freed a mirror that was being read offline](mirror-that-was-read-offline.md)
 - [A store kept the mirror of every branch that it had ever pulled](mirrors-of-deleted-branches.md)
 - [A late move conflicts with a copy that keeps its key](move-conflicts-with-unmoved-copy.md)
 - [A moved row gained the counter of the insert that it defeated](moved-row-gains-counter.md)
@@ -394,6 +400,7 @@
 - [Neither side could win against a retired cascade](retired-cascade-refuses-both-sides.md)
 - [Neither side could win a merge with the child of an undeliverable row](retired-parent-blocks-branch-merge.md)
 - [A retirement ignored the clones that held lost commits](retirement-after-restore.md)
+- [A retirement let a composite reference lead to a third parent](retirement-gives-third-parent.md)
 - [A retirement changed how a live write merged](retirement-hides-concurrent-write.md)
 - [After a retirement, a reference passed to a row that was rekeyed through its parent](retirement-hides-rekey-through-parent.md)
 - [Retiring two versions hid the replaced source of a rekeyed copy](retirement-hides-source-of-rekeyed-copy.md)
@@ -401,6 +408,7 @@
 - [A retirement ignored a late commit that a restore had lost](retirement-ignores-lost-late-commit.md)
 - [An unforced retirement overlooked the resolution of a pull](retirement-overlooks-resolution-of-pull.md)
 - [A forced retirement delivered a write without its revert](retirement-restores-reverted-write.md)
+- [A write that was reverted twice returned after a retirement](retirement-restores-twice-reverted-write.md)
 - [A directly deleted child returned with its parent after a retirement](retraction-of-repeated-cascade-restores-deleted-child.md)
 - [A script ran again when its command retried it after a restore](retried-script-runs-twice-after-restore.md)
 - [An error advised to repeat statements that had taken effect](retry-after-partial-effect.md)
@@ -453,7 +461,9 @@
 - [`show origin/main` failed before a pull](show-of-remote-branch.md)
 - [The ID from `show HEAD` named only its author's state](shown-id-names-authors-state.md)
 - [A node that always answers after 400 ms is never reached](slow-node-is-never-reached.md)
+- [An action of one foreign key exempted a child's other reference](sql-action-hides-other-reference.md)
 - [`resolve --sql` assigned a wrong count after a migration that scales it](sql-assignment-after-scaling.md)
+- [An assignment in `resolve --sql` lost to a newer write of a copied cell](sql-assignment-loses-behind-copied-cell.md)
 - [A value that `resolve --sql` assigned lost to a write of a newer version](sql-assignment-loses-to-newer-version.md)
 - [`resolve --sql` could not confirm a delete under an undone key](sql-cannot-resolve-delete-of-undone-key.md)
 - [`resolve --sql` cascaded through a reference that was in conflict](sql-cascades-through-conflict.md)
@@ -461,6 +471,7 @@
 - [`resolve --sql` deleted the other row's child after updating its key](sql-delete-of-duplicate-takes-rekeyed-child.md)
 - [`resolve --sql` could not resolve two updates of one key](sql-delete-of-updated-key.md)
 - [A row that `resolve --sql` inserts against a delete lacks its children](sql-insert-of-deleted-row-drops-children.md)
+- [A key update in `resolve --sql` kept a reference that nobody wrote](sql-key-update-keeps-mixed-reference.md)
 - [`sql` did not print the outcomes of its push](sql-omits-report-of-its-sync.md)
 - [`resolve --sql` passed a child to another parent](sql-passes-child-to-other-row.md)
 - [A resolving update of both keys takes another row's child](sql-rekey-of-duplicate-takes-child.md)
@@ -501,7 +512,9 @@
 - [`sync --migrate` hid the loss of a claim](sync-migrate-hides-lost-claim.md)
 - [`sync --migrate --on-conflict theirs` could fail for good](sync-migrate-ignores-policy.md)
 - [`sync --migrate` did not count the commits between two upgrades](sync-migrate-undercounts-pulled-commits.md)
+- [A sync missed the write of a client that had just left](sync-overtakes-abandoned-write.md)
 - [A sync of an older clone removed its own commit from its rows](sync-removes-own-late-commit.md)
+- [Clones and nodes of 7ea545e6 could not sync with this release](sync-reply-breaks-mixed-releases.md)
 - [Text was compared with a BLOB, or in a set operation, without conversion](text-beside-typed-values.md)
 - [A lossless conversion of text lost digits](text-conversion-loses-digits.md)
 - [`theirs` after `ours` duplicated a row whose key was updated](theirs-after-ours-duplicates-row.md)
@@ -510,6 +523,7 @@
 - [`theirs` restores the deleted child of our retracted insert](theirs-restores-deleted-child.md)
 - [Times and dates as JDBC binds them gave wrong rows](time-parameters.md)
 - [A year before the common era was read as one of it](timestamp-era.md)
+- [A CSV import took a title of column names for the header](title-of-column-names-becomes-header.md)
 - [The handshakes of waiting clients kept a cluster down](tls-handshakes-prolong-outage.md)
 - [A child of an open transaction changed its parent](transaction-refers-to-reused-key.md)
 - [A trial branch disabled the checks of every later switch](trial-branch-skips-checks.md)

@@ -236,6 +236,10 @@ impl<'a> Worker<'a> {
             let outcome = self.claim_ticket()?;
             let status = self.client.execute_command(&["status"])?;
             self.read_snapshot(None)?;
+            // A stale claim pulls and runs again, so it follows every write that its clone has now.
+            let mut ancestors = self.required_names.clone();
+            ancestors.remove(&self.get_last_write().name);
+            self.get_last_write().ancestors = ancestors;
             if !status["claim_in_doubt"].is_null() {
                 ensure!(outcome.is_indeterminate(), "a claim is in doubt after {outcome:?}");
                 self.workload.count_operation("commit during a claim in doubt");

@@ -52,6 +52,7 @@ fn run_command(command_line: CommandLine) -> u8 {
     {
         return status;
     }
+    signals::reset_child_signal();
     let starts_daemon = command_line.command.starts_daemon();
     let result = command_line.command.run(&mut context);
     let status = context.finish(result);

@@ -1,4 +1,4 @@
-//! Graceful termination of commands that run until they are stopped.
+//! Graceful termination of commands that run until they are stopped, and the exit of child processes.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
@@ -12,6 +12,13 @@ use crate::error::Result;
 
 /// How long a signal waits for a write to a reader that has stopped reading.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Resets SIGCHLD, which the parent may have left ignored. A wait for a child would then fail, and
+/// `Command::spawn` would panic instead of returning the error of a child that cannot start.
+pub fn reset_child_signal() {
+    // SAFETY: the call takes no pointers, and this program has no handler for SIGCHLD.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
+}
 
 /// Returns a flag that the first SIGTERM or SIGINT sets. A second one ends the process.
 pub fn register_stop_flag() -> Result<Arc<AtomicBool>> {

@@ -15,7 +15,7 @@ use super::{CommitMode, Connection};
 use crate::Result;
 use crate::commit::merge_commits;
 use crate::commit_factory::CommitFactory;
-use crate::storage::{CloneLock, Update, Workspace};
+use crate::storage::{CloneLock, Update, Workspace, acquire_write_lock};
 
 /// A claim that ends within this time of its start is never overtaken, which would cost it a pull.
 const MIN_CLAIM_AGE: Duration = Duration::from_millis(250);
@@ -73,7 +73,8 @@ impl Connection {
     fn lock_beside_claim(&self) -> Result<(Update, bool)> {
         let (interrupt, storage) = (self.get_interrupt_handle(), &self.storage);
         let begin_update = || -> Result<_> {
-            let lock = CloneLock::acquire_despite_claim(storage, || Ok(interrupt.check()?))?;
+            let acquire = || CloneLock::acquire_despite_claim(storage, || Ok(interrupt.check()?));
+            let lock = acquire_write_lock(storage, acquire)?;
             let is_claim_running = lock.is_claim_running()?;
             Ok((Update::begin_with_lock(storage, lock)?, is_claim_running))
         };

@@ -18,7 +18,7 @@ use super::concurrent_changes::ConcurrentChanges;
 use super::moved_rows::MovedRows;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
-use crate::storage::{CloneLock, CloneStorage, Update, Workspace};
+use crate::storage::{CloneLock, CloneStorage, Update, Workspace, acquire_write_lock};
 use crate::uncommitted::cancel_undone_writes;
 use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
@@ -398,8 +398,8 @@ impl OpenTransaction {
 }
 
 fn begin_update(storage: &CloneStorage, interrupt: &InterruptHandle) -> Result<Update> {
-    let lock = CloneLock::acquire_unless(storage, || Ok(interrupt.check()?))?;
-    Update::begin_with_lock(storage, lock)
+    let acquire = || CloneLock::acquire_unless(storage, || Ok(interrupt.check()?));
+    Update::begin_with_lock(storage, acquire_write_lock(storage, acquire)?)
 }
 
 /// Returns the rows of `current` with the changes from the rows of `start` to `edited`, whose log is `reads`.

@@ -116,6 +116,12 @@ impl StateCache {
         Ok(*contents.fingerprints.insert(fingerprints))
     }
 
+    /// Replaces the cached views by ones without removed segments. Workspaces in use keep theirs.
+    pub fn close_removed_segments(&self) {
+        let mut contents = self.contents.lock();
+        (contents.stores, contents.workspace) = (contents.stores.get_current_view(), None);
+    }
+
     /// Takes the next fingerprints as those of the open files, after this handle has changed them.
     pub fn forget_fingerprints(&self) {
         self.contents.lock().fingerprints = None;

@@ -69,6 +69,24 @@ pub(super) fn remove_collected_segments(lock: &CloneLock, state: &CloneState) {
     lock.stores.get_own_store().remove_deferred_segments(is_descendant).ok();
 }
 
+/// Returns the lock that `acquire` takes, after freeing the space of the segments that a background collection
+/// has left, because the write may need it.
+pub(crate) fn acquire_write_lock(
+    storage: &CloneStorage,
+    acquire: impl Fn() -> Result<Arc<CloneLock>>,
+) -> Result<Arc<CloneLock>> {
+    let lock = acquire()?;
+    if !lock.stores.get_own_store().has_deferred_removal().unwrap_or(false) {
+        return Ok(lock);
+    }
+    let Ok(state) = lock.load_state() else { return Ok(lock) };
+    remove_collected_segments(&lock, &state);
+    // The space stays allocated while the views of the cache or the lock have those segments open.
+    storage.get_cache().close_removed_segments();
+    drop(lock);
+    acquire()
+}
+
 /// Makes a collection due if no clone of the store is still on `version`. The live size then
 /// shrinks by up to a copy of the database, although the store does not grow.
 pub(super) fn release_version(stores: &Stores, version: SchemaVersion, lease_timeout: Duration) {

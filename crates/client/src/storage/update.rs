@@ -8,7 +8,7 @@ use anabranch_base::ErrorCode;
 use anabranch_store::{StoreError, WriteGuard};
 use anabranch_table::SchemaVersion;
 
-use super::collection::{release_version, remove_collected_segments};
+use super::collection::{acquire_write_lock, release_version, remove_collected_segments};
 use super::push_mark::encode_annotation;
 use super::{
     CloneLock, CloneState, CloneStorage, MissingChunkPolicy, Stores, Workspace, register_clone,
@@ -66,7 +66,7 @@ pub(crate) struct Update {
 impl Update {
     /// Waits for the clone's lock, for at most the configured timeout.
     pub fn begin(storage: &CloneStorage) -> Result<Self> {
-        Self::begin_with_lock(storage, CloneLock::acquire(storage)?)
+        Self::begin_with_lock(storage, acquire_write_lock(storage, || CloneLock::acquire(storage))?)
     }
 
     /// Starts a change of the clone's state under `lock`.

@@ -197,7 +197,8 @@ fn list_search_order(hint: usize, segment_count: usize) -> impl Iterator<Item = 
     std::iter::once(hint).chain((0..segment_count).filter(move |&index| index != hint))
 }
 
-fn search_segments(
+/// Returns the first intact copy of a chunk in `segments`, reading no record above `max_length`.
+pub fn search_segments(
     segments: &[Arc<Segment>],
     hash: &ChunkHash,
     max_length: u64,

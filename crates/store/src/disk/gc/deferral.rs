@@ -12,12 +12,15 @@ use serde::{Deserialize, Serialize};
 use super::mark::SegmentMarks;
 use crate::disk::control::{COLLECTOR_LOCK, Threshold};
 use crate::disk::segment::{Segment, SegmentName, SegmentState};
+use crate::disk::view::search_segments;
 use crate::disk::{DiskStore, StoreFingerprint};
 use crate::envelope::{self, Magic};
 use crate::error::ignore_not_found;
 use crate::{IoResultExt, LockMode, OpenMode, Result};
 
 const FILE_NAME: &str = "deferred-removal";
+/// Holds the tag from the start of a collection, until a writer refuses it.
+const TAG_FILE_NAME: &str = "collection-tag";
 const MAGIC: Magic = *b"ABdr";
 
 #[derive(Serialize, Deserialize)]
@@ -39,9 +42,16 @@ impl DiskStore {
     }
 
     /// Removes the segments that the last collection has left, if `is_tag_valid` accepts its tag and no
-    /// program has changed their files since. Otherwise it makes another collection due. It does nothing
-    /// while a collection is running.
+    /// program has changed their files since. Otherwise it makes another collection due. While a
+    /// collection is running, it removes no segment, but a refusal of that collection's tag is final.
     pub fn remove_deferred_segments(&self, is_tag_valid: impl FnOnce(&[u8]) -> bool) -> Result<()> {
+        if self.is_collecting_garbage()? {
+            // Further writes could make a restored state look like a descendant before the list exists.
+            if self.read_tag()?.is_some_and(|tag| !is_tag_valid(&tag)) {
+                self.remove_file(&self.directory().join(TAG_FILE_NAME))?;
+            }
+            return Ok(());
+        }
         if !self.has_deferred_removal()? {
             return Ok(());
         }
@@ -60,7 +70,25 @@ impl DiskStore {
         self.clear_deferral()
     }
 
+    /// Must precede the scan of the roots, under the collector's lock.
+    pub(super) fn write_tag(&self, tag: &[u8]) -> Result<()> {
+        let path = self.directory().join(TAG_FILE_NAME);
+        let file = self.shared.file_system.open(&path, OpenMode::OpenOrCreate);
+        file.and_then(|file| {
+            file.write_all_at(tag, 0).and_then(|()| file.set_length(tag.len() as u64))
+        })
+        .with_path("write", &path)
+    }
+
+    fn read_tag(&self) -> Result<Option<Vec<u8>>> {
+        let path = self.directory().join(TAG_FILE_NAME);
+        ignore_not_found(self.shared.file_system.read_file(&path)).with_path("read", &path)
+    }
+
     fn has_same_files(&self, deferral: &Deferral) -> Result<bool> {
+        if self.read_tag()?.as_ref() != Some(&deferral.tag) {
+            return Ok(false);
+        }
         for name in deferral.list_victims() {
             // A power loss can undo the mark, after which a writer may rely on a dead chunk.
             let segment = Segment::open(&*self.shared.file_system, &self.view.directory, name)?;
@@ -134,11 +162,43 @@ impl DiskStore {
             }
         }
         deferral.files_hash = self.compute_files_hash(fingerprint, &deferral)?;
+        // `files_hash` reveals only later changes.
+        if !self.has_live_records_outside(marks, victims)? {
+            return self.request_garbage_collection();
+        }
         // A temporary file would vanish under a program that copies the directory.
         let path = self.directory().join(FILE_NAME);
         let file = self.shared.file_system.open(&path, OpenMode::OpenOrCreate);
         let bytes = envelope::encode(MAGIC, &encode(&deferral));
         file.and_then(|file| file.write_all_at(&bytes, 0)).with_path("write", &path)
+    }
+
+    /// Returns whether the directory has all live records outside `victims`. A restore during the collection
+    /// can delete or overwrite the newer segments without touching the victims or the fingerprint.
+    fn has_live_records_outside(
+        &self,
+        marks: &[SegmentMarks],
+        victims: &[&SegmentMarks],
+    ) -> Result<bool> {
+        // The collector's own view still has the files that were deleted or replaced.
+        let mut others = self.reopen()?.view.refresh()?.to_vec();
+        others.retain(|other| victims.iter().all(|victim| victim.segment.name != other.name));
+        for marks in marks.iter().filter(|marks| marks.live_count > 0) {
+            let segment = &marks.segment;
+            if let Some(other) = others.iter().find(|other| other.name == segment.name) {
+                if other.get_length()? < marks.total_bytes {
+                    return Ok(false);
+                }
+                continue;
+            }
+            for slot in marks.list_live_slots()? {
+                let Some(record) = segment.read_record(slot)? else { return Ok(false) };
+                if !matches!(search_segments(&others, &record.hash(), u64::MAX), Ok(Some(_))) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     pub(super) fn clear_deferral(&self) -> Result<()> {

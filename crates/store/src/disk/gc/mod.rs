@@ -284,6 +284,7 @@ impl DiskStore {
         let fingerprint = self.read_fingerprint()?;
         if !options.dry_run {
             self.clear_deferral()?;
+            options.deferral_tag.map(|tag| self.write_tag(tag)).transpose()?;
         }
         let (mut condemned, mut locked) = (Vec::new(), Vec::new());
         for segment in self.view.refresh()?.iter() {

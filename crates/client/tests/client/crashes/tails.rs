@@ -227,6 +227,7 @@ fn pull_leaves_no_tail_in_the_own_store_of_a_clone_to_another_process() {
     let garbage_collector = GarbageCollector::External(Arc::new(|_| panic!("a process starts")));
     open_victim(&host, Options { garbage_collector, ..host.get_options() }).try_pull().unwrap();
     assert_eq!(count_deltas(&host), 0);
+    assert_eq!(host.open_clone(VICTIM).unwrap().query("SELECT view_count FROM issues"), "40, 40");
 }
 
 #[test]
@@ -377,7 +378,7 @@ fn repair_replaces_a_wrong_delta_that_no_compaction_has_found_and_warns_every_re
 
     let (other, warning_count) = open_with_warning_count(&host, "/other");
     other.sync();
-    assert_ne!(std::mem::take(&mut *warning_count.lock().unwrap()), 0);
+    assert_eq!(std::mem::take(&mut *warning_count.lock().unwrap()), 1);
     assert_eq!(other.query("SELECT title, view_count FROM issues"), "right title|1, |1");
     other.sync();
     assert_eq!(*warning_count.lock().unwrap(), 0);
@@ -392,7 +393,8 @@ fn new_branch_of_a_wrong_tail_gets_the_warning() {
     victim.create_branch("task", None, true).unwrap();
     assert_fails(host.open_clone(NEIGHBOR).unwrap().collect_due_garbage(), ErrorCode::Corrupt);
     victim.sync();
-    assert_ne!(*warning_count.lock().unwrap(), 0);
+    // The library warns at each request, and the command line prints the warning once.
+    assert_eq!(*warning_count.lock().unwrap(), 2);
     assert_eq!(victim.query("SELECT title, view_count FROM issues"), "right title|1, |1");
 }
 

@@ -109,6 +109,7 @@
 - [Many branches of one database stopped all checkpoints](database-record-too-large.md)
 - [A date parameter with an offset became another day](date-parameter-becomes-previous-day.md)
 - [Arithmetic on `date()` used only the year](date-text-arithmetic-uses-year.md)
+- [Garbage that awaited the next write made that write fail](deferred-removal-fills-disk.md)
 - [A delayed request acted after its command had ended](delayed-changes.md)
 - [A row returned to its former key without its children](delete-after-retracted-key-update.md)
 - [The winning delete of a split-off row retracted updates of other tables](delete-of-split-row-retracts-other-updates.md)
@@ -357,6 +358,7 @@
 - [Two inserts became one row if one was edited and had a child](referenced-rows-fuse.md)
 - [`--on-conflict` could not resolve a conflict on an aggregate](refusal-without-rows.md)
 - [A refused `resolve --ours` kept its discards, and the next choice deleted unrelated rows](refused-choice-keeps-discards.md)
+- [A command under `nice` panicked after its push](refused-daemon-start-panics.md)
 - [A retirement overlooked work that a frozen database had refused](refused-push-is-not-recorded.md)
 - [A rehearsal filled the disk](rehearsal-fills-disk.md)
 - [A rehearsal skipped the steps of local tables](rehearsal-skips-local-steps.md)
@@ -390,6 +392,7 @@
 - [`resolve` decided conflicts that another conflict had hidden](resolve-decides-hidden-conflicts.md)
 - [`resolve` decided conflicts that it had not listed](resolve-decides-unlisted-conflicts.md)
 - [A store kept the result of a cancelled upgrade after its daemon had restarted](restarted-daemon-keeps-cancelled-build.md)
+- [The write after a restore during a collection removed live rows](restore-during-collection-loses-rows.md)
 - [A restored cascade replaced a later assignment](restored-cascade-replaces-assignment.md)
 - [Across a rekey, a restored child brought back a deleted parent](restored-child-across-rekey.md)
 - [A restored reference brought back a parent that no conflict named](restored-child-restores-deleted-parent.md)

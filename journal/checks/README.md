@@ -19,6 +19,7 @@
 - [Restoring the weakened checks](restoring-weakened-checks.md)
 - [A second reading of the histories that a correction of the oracle had closed](review-of-oracle-corrections.md)
 - [Review of the tests that the merge rules replaced](review-of-replaced-tests.md)
+- [A rollout at 833 commits a second](rollout-at-833-commits-a-second.md)
 - [A roofline for each target](rooflines.md)
 - [The sandbox fleet on separate machines](sandbox-fleet.md)
 - [Testing the deltas of late rows](testing-the-deltas-of-late-rows.md)

@@ -38,3 +38,6 @@ The tests that [21c858c7 describes](restoring-weakened-checks.md) were read, and
 | The oracles' excuses and mutations (0b7dc9d5) | Stricter. Each excuse is narrower or unchanged and has an exact count, the seeds are the same, and CI has the debug assertions that the mutations need. Hostile 176 became an expected failure because it lost an excuse |
 | One compaction, and two fixed stall limits (1522a31a) | Stricter. A factor of 0 leaves only the fixed limit |
 | The unattended choice and the token model (240e66e5) | Stricter. Each case keeps its listing and rows. The one unattended stop is checked only for its error code, and not for unchanged root hashes |
+
+The [ancestors of a claim in the fault checker](../bugs/fixed/checker-ignores-rerun-of-claim.md) (2e4d9b58) were also only read, and are accepted. The workload, the faults and the seeds are the same,
+and each merged cell must still equal one value. As for every other write, the ancestors come from a read of the clone, and that read must still have all earlier writes. No seed forces a rerun.

@@ -29,6 +29,7 @@ pub struct Scan {
     pub filters: Vec<(ColumnId, RangeSet)>,
     /// Whether the cells were only compared with the values assigned to them. A commit omits an
     /// unchanged cell, so a claim depends on that comparison, but no later statement does.
+    /// [`ReadSet::record_row_versions`] sets it for the same effect.
     pub is_assignment: bool,
 }
 
@@ -186,6 +187,15 @@ impl ReadSet {
     /// Records a read of all columns in the rows of `table` whose primary keys start with `prefix`.
     pub fn record_whole_rows(&mut self, table: &TableSchema, prefix: &[u8]) {
         let scan = Scan::from_prefix(prefix, table.columns.iter().map(|column| column.id));
+        self.tables.entry(table.id).or_default().add_scan(scan);
+    }
+
+    /// Records a dependency on every write to the rows of `table` whose primary keys start with `prefix`.
+    /// It reveals no cell, so a claim checks it, but no later statement counts it as a read of a cell.
+    pub fn record_row_versions(&mut self, table: &TableSchema, prefix: &[u8]) {
+        let columns = table.columns.iter().map(|column| column.id);
+        let columns = columns.filter(|id| !table.primary_key.contains(id));
+        let scan = Scan { is_assignment: true, ..Scan::from_prefix(prefix, columns) };
         self.tables.entry(table.id).or_default().add_scan(scan);
     }
 

@@ -56,6 +56,7 @@
 - [Choices over key updates that the check of a resolution misses](choices-over-key-updates.md)
 - [A library claim was acknowledged with an outdated read](claim-after-function-accepts-stale-read.md)
 - [A claim that assigned a constant to a counter was not guarded](claim-assigns-counter.md)
+- [A claim ignored its reads of the history and the log](claim-ignored-read-of-history.md)
 - [A claim in doubt won without its writes to local tables](claim-loses-local-writes.md)
 - [No sync settled the claim of a clone that was newer than its remote](claim-of-newer-clone-stays-in-doubt.md)
 - [A claim with `OR IGNORE` or `OR REPLACE` was accepted on stale cells](claim-skips-row-by-stale-cells.md)

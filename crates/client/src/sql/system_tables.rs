@@ -161,6 +161,7 @@ pub(super) fn register_system_tables(
                 Ok(Box::new(rows.map(|row| row.map_err(wrap_error))))
             }),
             list_reads: match name {
+                "anabranch_log" => Some(list_log_reads),
                 "anabranch_diff" => Some(list_diff_reads),
                 "anabranch_history" => Some(list_history_reads),
                 _ => None,
@@ -175,26 +176,39 @@ fn uses_cells(used: UsedColumns, first_index: usize) -> bool {
     (end_index - 2..end_index).any(|index| used.contains(index))
 }
 
+/// A commit to any synced table extends the log.
+fn list_log_reads(rows: &Snapshot, _: &[Value], _: UsedColumns) -> ReadSet {
+    let mut reads = ReadSet::default();
+    let tables = rows.schema.tables.values().filter(|table| !table.is_local);
+    tables.for_each(|table| reads.record_row_versions(table, &[]));
+    reads
+}
+
 fn list_diff_reads(rows: &Snapshot, arguments: &[Value], used: UsedColumns) -> ReadSet {
     let (mut reads, name) = (ReadSet::default(), convert_to_text(&arguments[0]));
     let tables = match name {
         Some(name) => Vec::from_iter(rows.schema.find_table(&name)),
         None => rows.schema.tables.values().filter(|table| !table.is_local).collect(),
     };
-    if uses_cells(used, 0) {
-        tables.into_iter().for_each(|table| reads.record_whole_rows(table, &[]));
+    for table in tables {
+        match uses_cells(used, 0) {
+            true => reads.record_whole_rows(table, &[]),
+            false => reads.record_row_versions(table, &[]),
+        }
     }
     reads
 }
 
 fn list_history_reads(rows: &Snapshot, arguments: &[Value], used: UsedColumns) -> ReadSet {
     let mut reads = ReadSet::default();
-    if uses_cells(used, COMMIT_COLUMNS.len())
-        && let [name, key @ ..] = &arguments.iter().map_while(convert_to_text).collect_vec()[..]
+    if let [name, key @ ..] = &arguments.iter().map_while(convert_to_text).collect_vec()[..]
         && let Some(table) = rows.schema.find_table(name)
         && let Ok(key) = table.parse_key(key)
     {
-        reads.record_whole_rows(table, &key);
+        match uses_cells(used, COMMIT_COLUMNS.len()) {
+            true => reads.record_whole_rows(table, &key),
+            false => reads.record_row_versions(table, &key),
+        }
     }
     reads
 }

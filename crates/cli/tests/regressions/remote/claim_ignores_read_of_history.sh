@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A claim is acknowledged only if everything that it read is current, apart from local tables. That includes anabranch_log and anabranch_history.
-# Cause: anabranch_log records no read, and list_history_reads records one only if the statement uses `before` or `after`.
 # CONTROL=1 pulls before the claim.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, status TEXT)" "INSERT INTO issues VALUES (1, 'Old', 'open')" a b

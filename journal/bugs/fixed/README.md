@@ -435,6 +435,7 @@
 - [A merge lost an identical row whose move release 0.2.0 had reverted](reverted-move-of-earlier-release-loses-row.md)
 - [Reverts succeeded without effect, or redirected a child](reverts-with-wrong-results.md)
 - [A revision before a separating commit had one row for two inserts](revision-before-separation-fuses-rows.md)
+- [A new clone could not read a revision behind a late bulk commit](revision-behind-late-bulk-commit.md)
 - [A migration that rewrote a UNIQUE value hid its reuse](rewritten-value-hides-reuse.md)
 - [Root left files in a user's clone that the user could not read](root-creates-files-in-clone.md)
 - [A long history of one row blocked a small commit](row-history-blocks-commit.md)

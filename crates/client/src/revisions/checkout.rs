@@ -11,7 +11,7 @@ use anabranch_history::{
     AcceptedCommit, Branch, Commit, CommitId, Entry, EntryReference, MergeRequest,
     SeparationOptions, Upgrade,
 };
-use anabranch_mirror::{Mirror, Mirrors, MissingHistory, VersionRange, find_upgrades};
+use anabranch_mirror::{Downloader, Mirror, Mirrors, MissingHistory, VersionRange, find_upgrades};
 use anabranch_store::ChunkHash;
 use anabranch_table::{SchemaVersion, Snapshot, TableId};
 use anabranch_tree::{Direction, NodeStore};
@@ -482,11 +482,33 @@ impl<'a> RevisionReader<'a> {
         Ok(SeparationOptions::for_clone(BranchState { tips, ..state.clone() }.list_parents()))
     }
 
+    /// Downloads the bulk trees of the published commits in `selection` that the clone lacks. If it has
+    /// all of them, it does not contact the remote.
+    fn download_bulk_trees(&self, source: &Checkout, selection: &Selection) -> Result<()> {
+        let Workspace { stores, state: clone_state, .. } = self.workspace;
+        if stores.get_lazy_source().is_some() {
+            return Ok(());
+        }
+        let (chunks, mut roots) = (stores.get_nodes().get_chunk_store(), Vec::new());
+        for (index, root) in &selection.bulk_roots {
+            if *index <= source.state.published.index && !chunks.contains_chunk(root)? {
+                roots.push(*root);
+            }
+        }
+        if !roots.is_empty() {
+            let remote = self.connections.get_origin_branch(stores, clone_state, &source.state)?;
+            Downloader { store: &stores.mirror_store, remote: &remote.to_log() }
+                .download_chunks(&roots, &[])?;
+        }
+        Ok(())
+    }
+
     pub(super) fn build_selection(
         &self,
         source: &Checkout,
         mut selection: Selection,
     ) -> Result<Checkout> {
+        self.download_bulk_trees(source, &selection)?;
         let (history, mut state) = (self.workspace.get_history(), source.state.clone());
         if selection.entry.index < state.published.index {
             state.published = selection.entry;

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A new clone reads the rows of any commit in its log, also if an ancestor is a bulk commit that was delivered after a migration.
-# Cause: build_selection merges the commits of later entries, whose bulk trees the clone has not downloaded, and the error for the
-# absent chunk is not one that makes it fetch history.
 # CONTROL=1 delivers the commits before the migration.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "" a b

@@ -371,6 +371,7 @@
 - [The branch that an abort of 0.1.0 kept applied a commit twice](released-abort-branch-repeats-commit.md)
 - [Two inserts of release 0.1.0 fused although it had never merged them](released-keep-inserts-fuse.md)
 - [With `commit_mode = remote`, a message or a pipeline was no transaction](remote-mode-request-is-not-atomic.md)
+- [A write on the remote left the old value in the clone](remote-write-left-old-value.md)
 - [`remove-node` removed a voter that the quorum needed](removal-of-needed-voter.md)
 - [`remove-node` reported the removal of an address that was no member](removal-of-unknown-node.md)
 - [`ours` dropped a new child after its parent was reloaded and renamed](rename-after-reload-drops-child.md)

@@ -139,8 +139,12 @@ impl RequestRun {
             ScriptStatus::Finished(outcomes) => {
                 let count =
                     outcomes.iter().flatten().filter(|(_, commit)| commit.is_some()).count();
+                // A script that assigns the remote's current values makes no commit, but the clone may
+                // have older ones.
+                let has_changed_rows =
+                    outcomes.iter().flatten().any(|(output, _)| output.changed_row_count > 0);
                 // A caller that waits for the next commit after a failure must not miss one.
-                if count > 0 {
+                if count > 0 || has_changed_rows {
                     pull(exchange, &reply)?;
                 }
                 let pulled_count = &mut exchange.report.pulled_commit_count;

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # After a successful write with --on-remote or commit_mode = remote, the clone reads the value that it has just written.
-# Cause: send_request pulls only if a script made a commit. One that assigns the remote's present value reports a changed row, makes no
-# commit, and leaves the clone with the older value.
 # CONTROL=1 lets the other clone write another value.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, status TEXT)" "INSERT INTO issues VALUES (1, 'open')" a b

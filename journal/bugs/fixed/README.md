@@ -518,6 +518,7 @@
 - [`sync --migrate` hid the loss of a claim](sync-migrate-hides-lost-claim.md)
 - [`sync --migrate --on-conflict theirs` could fail for good](sync-migrate-ignores-policy.md)
 - [`sync --migrate` did not count the commits between two upgrades](sync-migrate-undercounts-pulled-commits.md)
+- [A commit mode left a revert unpushed](sync-mode-left-revert-unpushed.md)
 - [A sync missed the write of a client that had just left](sync-overtakes-abandoned-write.md)
 - [A sync of an older clone removed its own commit from its rows](sync-removes-own-late-commit.md)
 - [Clones and nodes of 7ea545e6 could not sync with this release](sync-reply-breaks-mixed-releases.md)

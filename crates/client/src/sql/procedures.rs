@@ -21,8 +21,8 @@ use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::storage::CloneStorage;
 use crate::{
-    CommitId, ConflictPolicy, Error, MigrationSource, PushOptions, ResetMode, ResolveReport,
-    Result, Side, SyncReport, UpgradeMode, merging, revisions, sync, upgrade,
+    CommitId, CommitMode, ConflictPolicy, Error, MigrationSource, PushOptions, ResetMode,
+    ResolveReport, Result, Side, SyncReport, UpgradeMode, merging, revisions, sync, upgrade,
 };
 
 const NAME_PREFIX: &str = "anabranch_";
@@ -30,6 +30,9 @@ const SIDES: [(&str, Side); 2] = [("ours", Side::Ours), ("theirs", Side::Theirs)
 
 /// The procedures that succeed with a further effect if they are called again.
 const UNREPEATABLE_NAMES: [&str; 4] = ["reset", "resolve", "resolve_sql", "revert"];
+
+/// The procedures that commit changes of rows, after which every mode but [`CommitMode::Manual`] syncs.
+const SYNCED_NAMES: [&str; 2] = ["merge", "revert"];
 
 struct Procedure {
     /// The name without [`NAME_PREFIX`].
@@ -176,6 +179,14 @@ pub(super) fn describe_partial_effect(error: Error, applied_calls: &[&str]) -> E
     )
 }
 
+fn describe_failed_sync(procedure_name: &str, error: &Error) -> Error {
+    Error::refuse_with_hint(
+        ErrorCode::InDoubt,
+        format!("{NAME_PREFIX}{procedure_name} took effect, but the sync failed: {error}"),
+        "do not repeat the call; run `SELECT anabranch_sync()`",
+    )
+}
+
 impl Connection {
     /// Runs `call` in the open transaction.
     pub(super) fn run_call(
@@ -216,6 +227,11 @@ impl Connection {
                 transaction
                     .applied_calls
                     .extend(UNREPEATABLE_NAMES.contains(&name).then_some(name));
+                // A rollback cannot undo the call, so the sync does not wait for the transaction's end.
+                if SYNCED_NAMES.contains(&name) && self.commit_settings.mode != CommitMode::Manual {
+                    sync::sync_transaction(&self.storage, &self.connections, &expected_branch)
+                        .map_err(|error| describe_failed_sync(name, &error))?;
+                }
                 if matches!(call.procedure.action, Action::ChangeVersion(_)) {
                     let workspace = self.storage.load_workspace()?;
                     self.version = (workspace.get_version(), workspace.get_head().get_chain_hash());

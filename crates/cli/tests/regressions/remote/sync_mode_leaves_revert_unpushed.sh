@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # With commit_mode = sync, a transaction that has changed rows is on the remote when it succeeds, also if anabranch_revert changed them.
-# Cause: only DML and DDL call CommitSettings::record_write. anabranch_merge and the modes claim and remote have the same gap.
 # CONTROL=1 undoes the commit with an UPDATE.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, status TEXT)" "INSERT INTO issues VALUES (1, 'open')" a

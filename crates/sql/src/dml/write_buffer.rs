@@ -16,7 +16,7 @@ use anabranch_table::{
 use anabranch_tree::{BulkContext, Direction, LayeredTree, NodeStore, VisitTrees, persist_trees};
 
 use crate::SqlError;
-use crate::metered::{charge_fetched_row, charge_written_row};
+use crate::metered::{charge_fetched_row, charge_written_row, is_metered};
 
 /// The size of the buffered rows at which they are applied.
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
@@ -164,7 +164,12 @@ impl<'a> WriteBuffer<'a> {
             buffer.unique_holders.extend(get_entry(&after).map(|entry| (entry, key.clone())));
         }
         let byte_count = before.iter().chain(&after).flatten().map(Value::estimate_size).sum();
-        charge_written_row(byte_count)?;
+        if is_metered() {
+            let cells = before.iter().flatten().zip(after.iter().flatten());
+            let unchanged = cells.filter(|(old, new)| old == new);
+            let sizes = unchanged.map(|(old, new)| old.estimate_size() + new.estimate_size());
+            charge_written_row(byte_count, sizes.sum())?;
+        }
         self.buffered_bytes += byte_count;
         buffer.rows.entry(key).or_insert((before, None)).1 = after;
         if self.buffered_bytes > MAX_BUFFERED_BYTES {

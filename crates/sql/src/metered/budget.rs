@@ -126,9 +126,14 @@ pub(crate) fn charge_fetched_row(row: Option<&[Value]>) -> Result<(), SqlError> 
     charge_lookup(cells.iter().map(Value::estimate_size).sum())
 }
 
-/// Every node and every clone stores the bytes of a written row, so they cost more than memory.
-pub(crate) fn charge_written_row(byte_count: usize) -> Result<(), SqlError> {
-    charge_work(WRITTEN_ROW_UNIT_COUNT + byte_count as u64)
+/// Every node and every clone stores the changed cells of a written row, so they cost more than memory.
+/// The commit omits the `unchanged_byte_count` of the `byte_count` bytes, which are only copied.
+pub(crate) fn charge_written_row(
+    byte_count: usize,
+    unchanged_byte_count: usize,
+) -> Result<(), SqlError> {
+    charge_bytes(unchanged_byte_count)?;
+    charge_work(WRITTEN_ROW_UNIT_COUNT + byte_count.saturating_sub(unchanged_byte_count) as u64)
 }
 
 pub(crate) fn charge_lookups(row_count: usize) -> Result<(), SqlError> {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A script on the remote assigns one short cell of a row with 500 kB, so the agents can take that issue and the later ones.
-# Cause: the write buffer (sql/src/dml/write_buffer.rs) charges all cells of the old and of the new row. CONTROL=1 uses a row with 1 kB.
+# CONTROL=1 uses a row with 1 kB.
 . "$(dirname "$0")/../common.sh"
 byte_count=500000; [ -z "${CONTROL:-}" ] || byte_count=1000
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT, description TEXT); CREATE INDEX issues_by_owner ON issues (owner, id)" \

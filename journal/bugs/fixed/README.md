@@ -146,6 +146,7 @@
 - [An expression took the name of its first call](expression-named-after-first-call.md)
 - [`->>` stayed a number in stored values, compound queries and `nullif`](extracted-json-stays-a-number.md)
 - [A compaction that did not fit left the disk full](failed-compaction-fills-disk.md)
+- [A failed `fetch --complete` still converted the clone](failed-completion-converted-lazy-clone.md)
 - [A failed cursor reported the end of its rows](failed-portal.md)
 - [A failed repair asked for a repair](failed-repair-asks-for-repair.md)
 - [A sync that failed did not report the conflicts that it had resolved](failed-sync-hides-resolution.md)

@@ -5,7 +5,7 @@
 
 use anabranch_mirror::VersionRange;
 
-use super::repair::restore_branches;
+use super::repair::{BranchFailure, restore_branches};
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneLock, CloneStorage};
 use crate::{Error, ErrorCode, Result, SyncReport};
@@ -34,8 +34,17 @@ pub(crate) fn complete_clone(
     let mut failure = None;
     if std::mem::take(&mut state.mode.is_lazy) {
         let stores = lock.stores.get_current_view().with_lazy_source(None);
-        let mut update;
-        (update, failure) = restore_branches(storage, connections, &lock, &stores, &state)?;
+        let (mut update, branch_failure) =
+            restore_branches(storage, connections, &lock, &stores, &state)?;
+        if let Some(branch_failure) = branch_failure {
+            // After a restore of the remote, only a full clone can run `push --recover`.
+            if branch_failure.branch_name != state.branch_name
+                || branch_failure.cause.get_code() != ErrorCode::HistoryMismatch
+            {
+                return Err(create_refusal(&branch_failure, &state.branch_name));
+            }
+            failure = Some(branch_failure.explain(&update));
+        }
         // A branch without rows keeps only its commits.
         if let Some(cause) = failure.as_ref().filter(|_| update.get_working_set().is_dirty()) {
             let hint = "run `anabranch commit`, then repeat the command";
@@ -47,4 +56,26 @@ pub(crate) fn complete_clone(
     failure.map_or(Ok(()), Err)?;
     let bytes_received = connections.get_bytes_received() - received_bytes;
     Ok(SyncReport { bytes_received, ..SyncReport::default() })
+}
+
+/// Returns the error for a clone that stays lazy because of `failure`.
+fn create_refusal(failure: &BranchFailure, current_branch_name: &str) -> Error {
+    let BranchFailure { branch_name: name, cause } = failure;
+    let step = match (cause.get_code(), name == current_branch_name) {
+        (ErrorCode::SchemaVersion, true) => "run `anabranch sync --migrate`".to_owned(),
+        (ErrorCode::HistoryMismatch, _) => {
+            format!("if the remote was restored from a backup, run `anabranch switch {name}`")
+        }
+        _ => format!(
+            "on another branch, run `anabranch merge {name}` if you need its commits, and \
+             `anabranch branch -D {name}`"
+        ),
+    };
+    Error::refuse_with_hint(
+        cause.get_code(),
+        format!(
+            "the rows of the branch {name:?} cannot be downloaded, so the clone stays lazy: {cause}"
+        ),
+        format!("{step}, then repeat the command"),
+    )
 }

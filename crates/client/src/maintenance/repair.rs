@@ -114,7 +114,24 @@ pub(super) fn rebuild_branches(
 ) -> Result<Option<Error>> {
     let (stores, state) = (lock.stores.get_current_view(), lock.load_state()?);
     let (mut update, failure) = restore_branches(storage, connections, lock, &stores, &state)?;
+    let failure = failure.map(|failure| failure.explain(&update));
     update.save().map(|()| failure)
+}
+
+/// The first branch whose rows no remote can restore. The current branch precedes the others.
+pub(super) struct BranchFailure {
+    pub branch_name: String,
+    pub cause: Error,
+}
+
+impl BranchFailure {
+    /// Returns the error for a clone that is saved as `workspace`, without the branch's rows.
+    pub fn explain(&self, workspace: &Workspace) -> Error {
+        match self.branch_name == workspace.state.branch_name {
+            true => explain_current_branch(workspace, &self.cause),
+            false => explain_saved_branch(&self.branch_name, &self.cause),
+        }
+    }
 }
 
 /// Like [`rebuild_branches`], but returns the unsaved change to `state`, whose chunks `stores` has.
@@ -124,11 +141,12 @@ pub(super) fn restore_branches(
     lock: &Arc<CloneLock>,
     stores: &Stores,
     state: &CloneState,
-) -> Result<(Update, Option<Error>)> {
+) -> Result<(Update, Option<BranchFailure>)> {
     let finder = SourceFinder { connections, stores, state };
     let restorer = BranchRestorer { storage, lock, finder };
     let (mut update, cause) = restorer.restore_branch(state.clone())?;
-    let mut failure = cause.map(|cause| explain_current_branch(&update, &cause));
+    let mut failure =
+        cause.map(|cause| BranchFailure { branch_name: state.branch_name.clone(), cause });
     let mut branches = update.read_saved_branches()?;
     for (name, branch) in &mut branches.0 {
         let (branch_name, working_set) = (name.clone(), None);
@@ -142,7 +160,7 @@ pub(super) fn restore_branches(
             Err(error) if is_permanent(&error) => Some(error),
             Err(error) => return Err(error),
         };
-        failure = failure.or(cause.map(|cause| explain_saved_branch(name, &cause)));
+        failure = failure.or(cause.map(|cause| BranchFailure { branch_name: name.clone(), cause }));
     }
     update.write_saved_branches(&branches)?;
     Ok((update, failure))

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A lazy clone of a retired version can still run `sync --migrate` after `fetch --complete`.
 # Promise: a failed fetch leaves no partial change, and `migrate` brings a lazy clone of a retired version to a live one.
-# Cause: the failed command saves the clone as a full one without rows, and only a lazy clone adopts the remote's live version.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY)" \
   "$(render_series 5000) INSERT INTO t SELECT i, printf('%050d', i) FROM series" a

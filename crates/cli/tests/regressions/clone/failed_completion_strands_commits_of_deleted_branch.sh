@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # After `fetch --complete` has failed for a branch that the remote has deleted, its hint works: main can merge that branch.
 # Promise: the completed clone has the same rows and work; a branch that no remote can restore keeps its commits and can be merged.
-# Cause: the failed command still saves the clone as a full one, releases the log up to the last pushed entry and clears the cache,
-# although the retained root could have supplied the branch's rows and commits.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" "$(render_series 5000) INSERT INTO t SELECT i, printf('%050d', i) FROM series" a
 export ANABRANCH_DAEMON=off

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Branch;
 use anabranch_mirror::LazySource;
-use anabranch_protocol::{DEFAULT_BRANCH, MAX_ROOT_COUNT, RootId};
+use anabranch_protocol::{DEFAULT_BRANCH, RootId};
 use anabranch_store::{ChunkCache, ChunkHash, ChunkStore};
 
 use super::{BranchState, CloneStorage, Workspace};
@@ -96,10 +96,10 @@ impl Workspace {
         let (saved, current) = (self.read_saved_branches()?.0, &self.state.branch);
         let stopped_pins = self.state.stopped_merge.iter().flat_map(|(_, pins)| pins);
         let mut roots = self.list_pinned_roots(current, current.pins.iter().chain(stopped_pins));
-        for branch in saved.values().take(MAX_ROOT_COUNT) {
+        for branch in saved.values() {
             roots.extend(self.list_pinned_roots(branch, &branch.pins));
         }
-        roots.into_iter().rev().for_each(|root| source.add_root(root));
+        source.set_pinned_roots(roots);
         Ok(())
     }
 

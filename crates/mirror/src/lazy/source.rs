@@ -34,6 +34,8 @@ pub struct LazySource {
     connector: Mutex<Option<Connector>>,
     /// The roots that the handle has used, the most recent first.
     roots: Mutex<Vec<RootId>>,
+    /// All roots that the clone's branches pin, which can exceed `MAX_ROOT_COUNT`.
+    pinned_roots: Mutex<Vec<RootId>>,
     /// The last root that was fetched for its migration run.
     pub(super) upgraded_root: Mutex<Option<(RootId, Branch)>>,
     pub(super) recent_chunks: Mutex<RecentChunks>,
@@ -58,6 +60,7 @@ impl LazySource {
             permits,
             connector,
             roots,
+            pinned_roots: Mutex::default(),
             upgraded_root,
             recent_chunks,
         }
@@ -89,6 +92,14 @@ impl LazySource {
         roots.retain(|known| *known != root);
         roots.insert(0, root);
         roots.truncate(MAX_ROOT_COUNT);
+    }
+
+    /// Replaces the roots that the clone's branches pin. Later fetches name them in the order of `roots`.
+    pub fn set_pinned_roots(&self, mut roots: Vec<RootId>) {
+        // Branches without a pull of their own share a root.
+        roots.dedup();
+        roots.iter().take(MAX_ROOT_COUNT).rev().for_each(|root| self.add_root(root.clone()));
+        *self.pinned_roots.lock() = roots;
     }
 
     /// Returns the roots that the handle has used, the most recent first.
@@ -149,26 +160,36 @@ impl LazySource {
         client: &RemoteClient,
         queries: &[PathQuery],
     ) -> Result<Vec<Chunk>, RemoteError> {
-        let roots = self.list_roots();
-        let mut rebuilt_roots = roots.iter().filter(|_| Arc::strong_count(&self.permits) > 1);
-        loop {
-            let result = client.get_paths(&roots, queries);
-            let is_expired =
-                result.as_ref().is_err_and(|it| it.get_code() == ErrorCode::RootExpired);
-            let Some(RootId { branch, entry, oldest_version }) =
-                rebuilt_roots.next().filter(|_| is_expired)
-            else {
+        let recent_roots = self.list_roots();
+        let mut result = client.get_paths(&recent_roots, queries);
+        let is_expired = |result: &Result<_, RemoteError>| {
+            result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::RootExpired)
+        };
+        if !is_expired(&result) {
+            return result;
+        }
+        // A request names at most `MAX_ROOT_COUNT` roots, so the other pinned ones follow in batches.
+        let mut other_roots = self.pinned_roots.lock().clone();
+        other_roots.retain(|root| !recent_roots.contains(root));
+        for batch in other_roots.chunks(MAX_ROOT_COUNT) {
+            result = client.get_paths(batch, queries);
+            if !is_expired(&result) {
                 return result;
-            };
-            let (max_entry_index, oldest_version) = (Some(entry.index), Some(*oldest_version));
-            let request = RootRequest { max_entry_index, oldest_version, ..RootRequest::default() };
-            let history = ExpectedHistory { database_id: None, entry: Some(*entry) };
-            match client.get_root(branch, history, request) {
-                Err(error) if error.get_code() == ErrorCode::Unavailable => return Err(error),
-                // A root whose version is retired or whose branch is deleted may not be the needed one.
-                _ => {}
             }
         }
+        if Arc::strong_count(&self.permits) == 1 {
+            return result;
+        }
+        for batch in [&recent_roots[..]].into_iter().chain(other_roots.chunks(MAX_ROOT_COUNT)) {
+            for root in batch {
+                request_rebuild(client, root)?;
+                result = client.get_paths(batch, queries);
+                if !is_expired(&result) {
+                    return result;
+                }
+            }
+        }
+        result
     }
 
     fn filter_reply(&self, chunks: &mut Vec<Chunk>, is_required: bool) -> Result<(), RemoteError> {
@@ -195,6 +216,18 @@ impl LazySource {
             None => Err(create_error(ErrorCode::NotCached, "it has no remote")),
         };
         result.inspect_err(|error| self.failures.record_failure(error))
+    }
+}
+
+/// Makes the remote rebuild `root`. Fails only if the remote is unavailable.
+fn request_rebuild(client: &RemoteClient, root: &RootId) -> Result<(), RemoteError> {
+    let (max_entry_index, oldest_version) = (Some(root.entry.index), Some(root.oldest_version));
+    let request = RootRequest { max_entry_index, oldest_version, ..RootRequest::default() };
+    let history = ExpectedHistory { database_id: None, entry: Some(root.entry) };
+    match client.get_root(&root.branch, history, request) {
+        Err(error) if error.get_code() == ErrorCode::Unavailable => Err(error),
+        // A root whose version is retired or whose branch is deleted may not be the needed one.
+        _ => Ok(()),
     }
 }
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A lazy clone reads its twentieth branch, whose root the remote retains.
 # Promise: `root_expired` means that the root was unused for an hour or is retired, and `sync` cures it.
-# Cause: a fetch names only the roots of the first 16 branches, and reading another branch does not add its root.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" "$(render_series 5000) INSERT INTO t SELECT i, hex(randomblob(30)) FROM series" a
 export ANABRANCH_DAEMON=off ANABRANCH_TOKEN=$("$binary" -C a token create --role write --database a --json | jq -r .token)

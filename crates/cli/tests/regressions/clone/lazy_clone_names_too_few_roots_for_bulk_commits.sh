@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A lazy clone pushes 20 bulk commits, each of which it has made after a pull. No root has expired.
 # Promise: an expired root never keeps a lazy clone from delivering its work, and its cache may be deleted.
-# Cause: each bulk commit refers to its own root, but a fetch names only the 16 most recent roots.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT, w TEXT)" "$(render_series 12000) INSERT INTO t SELECT i, hex(randomblob(10)), NULL FROM series" a
 export ANABRANCH_DAEMON=off ANABRANCH_TOKEN=$("$binary" -C a token create --role write --database a --json | jq -r .token)

@@ -230,6 +230,7 @@
 - [Any later commit made a claim in doubt stale](later-commit-makes-claim-stale.md)
 - [The delete of a later row removed the row that returned to its key](later-delete-removes-restored-row.md)
 - [A lazy clone named only 16 of its roots](lazy-clone-named-only-sixteen-roots.md)
+- [A local statement of a lazy clone read its stale rows of a retired version](lazy-local-statement-read-retired-rows.md)
 - [The leader discarded every error of its resolution](leader-hides-resolution-errors.md)
 - [A leader that only the nodes could reach stopped all pushes](leader-unreachable-for-clients.md)
 - [A leader with a full or hung disk kept leading](leader-with-bad-disk.md)

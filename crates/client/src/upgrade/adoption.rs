@@ -7,7 +7,7 @@ use anabranch_mirror::MissingHistory;
 use anabranch_protocol::Migrations;
 use anabranch_table::SchemaVersion;
 
-use super::local_tables::adopt_local_tables;
+use super::local_tables::{adopt_local_tables, adopt_local_tables_from_later_version};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::keep_undeliverable_commits;
@@ -81,8 +81,7 @@ pub(super) fn adopt_version(
     pull_unless_refused(&mut update, connections)?;
     let factory = CommitFactory::new(storage.get_options());
     let (history, time) = (update.get_history().clone(), factory.get_time());
-    let input = update.get_snapshot()?;
-    adopt_local_tables(&mut update, input, &published.branch)?;
+    upgrade_local_tables(&mut update, migrations, &published.branch)?;
     stash_edits(&factory, &mut update)?;
     let undeliverable = keep_retired_work(&mut update, &published.branch)?;
     if let Some(stashed) = &mut update.edit_working_set().stashed {
@@ -96,6 +95,59 @@ pub(super) fn adopt_version(
     pull_unless_refused(&mut update, connections)?;
     update.save()?;
     undeliverable.map_or(Ok(version), Err)
+}
+
+/// Moves the local tables to the version of `published`, the state at an upgrade entry.
+///
+/// A lazy clone cannot pull a retired version. Its local statements therefore read the rows of `published`
+/// or its own, whichever equal those of a full clone. If neither do, the result is an error.
+fn upgrade_local_tables(
+    update: &mut Update,
+    migrations: &Migrations,
+    published: &Branch,
+) -> Result<()> {
+    let (own_version, mut reading_versions) = (update.get_version(), Vec::new());
+    if update.state.mode.is_lazy && own_version < migrations.first_live_version {
+        for version in (own_version.0 + 1..=published.get_version().0).map(SchemaVersion) {
+            if update.get_history().get_plan(published, version)?.has_local_steps_on_synced_rows() {
+                reading_versions.push(version);
+            }
+        }
+    }
+    if let Some((&first, &last)) = reading_versions.first().zip(reading_versions.last()) {
+        // Two states have equal offsets if only upgrade entries lie between them.
+        let compute_offset =
+            |index: u64, version: SchemaVersion| index.checked_sub(version.0.into());
+        let find_upgrade_offset = |version: SchemaVersion| {
+            compute_offset(migrations.chain.get(version.0 as usize - 1)?.entry_index, version)
+        };
+        let (nodes, state) = (update.stores.get_nodes(), &update.state.branch);
+        let has_pulled_all =
+            find_upgrade_offset(last) == compute_offset(state.published.index, own_version);
+        let has_work = update.get_working_set().is_dirty()
+            || !list_pending_commits(nodes, update.get_head(), state, state.published.index)?
+                .is_empty();
+        if !has_work && find_upgrade_offset(first) == find_upgrade_offset(published.get_version()) {
+            let start = (**update).clone();
+            if adopt_local_tables_from_later_version(update, published)? {
+                return Ok(());
+            }
+            **update = start;
+        }
+        if !has_pulled_all {
+            return Err(Error::refuse_with_hint(
+                ErrorCode::SchemaVersion,
+                format!(
+                    "migration {last} fills a local table from rows of a retired version, which this \
+                     lazy clone has not pulled and the remote no longer serves"
+                ),
+                "run `anabranch clone` into another directory; this clone keeps its local tables and \
+                 its commits, which `anabranch show` prints",
+            ));
+        }
+    }
+    let input = update.get_snapshot()?;
+    adopt_local_tables(update, input, published)
 }
 
 /// If `published` has retired a lazy clone's version, copies the branch while its rows still have the

@@ -3,6 +3,7 @@
 //! The branches of one schema share their local tables. A branch that reaches a schema which
 //! another branch already has therefore adds its changes to those tables instead of replacing them.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
@@ -151,6 +152,32 @@ pub(super) fn adopt_local_tables(
         input = Snapshot::new(schema);
     }
     Ok(())
+}
+
+/// Like [`adopt_local_tables`], but each migration reads the head of `published`. Returns `false` if that lacks
+/// values which a statement reads. The caller must then discard `workspace`.
+pub(super) fn adopt_local_tables_from_later_version(
+    workspace: &mut Workspace,
+    published: &Branch,
+) -> Result<bool> {
+    let history = workspace.get_history().clone();
+    let versions = (workspace.get_version().0 + 1..=published.get_version().0).map(SchemaVersion);
+    let plans: Vec<_> = versions.map(|it| history.get_plan(published, it)).try_collect()?;
+    let (rows, is_complete) = (history.get_head(published)?, Cell::new(true));
+    for (index, plan) in plans.iter().enumerate() {
+        if plan.has_inserts_after_local_reads(&plans[index + 1..]) {
+            return Ok(false);
+        }
+        let input =
+            SyncedInput::LaterVersion { plans: plans[index + 1..].to_vec(), rows: rows.clone() };
+        let migrate = |tables: &_| {
+            let output = apply_local_steps(&history, plan, &input, tables)?;
+            is_complete.set(is_complete.get() && output.omissions.is_empty());
+            Ok(output.tables)
+        };
+        move_local_tables(workspace, plan.previous_schema(), plan.schema(), &migrate, None)?;
+    }
+    Ok(is_complete.get())
 }
 
 /// Returns `tables` after `plan`.

@@ -62,6 +62,19 @@ impl Plan {
         self.steps.iter().any(|step| step.is_local && !step.list_synced_inputs().is_empty())
     }
 
+    /// Returns whether a synced table gets inserted rows after a local step has read it, in this migration or in
+    /// `later_plans`. [`SyncedInput::LaterVersion`] cannot tell those rows from the earlier ones.
+    pub fn has_inserts_after_local_reads(&self, later_plans: &[Arc<Plan>]) -> bool {
+        self.steps.iter().enumerate().filter(|(_, step)| step.is_local).any(|(index, step)| {
+            let inputs = step.list_synced_inputs();
+            let later_steps = later_plans.iter().flat_map(|plan| plan.steps.iter());
+            self.steps[index..].iter().chain(later_steps).any(|later| {
+                matches!(later.operation, Operation::Regroup(Regroup { is_insert: true, .. }))
+                    && inputs.iter().any(|table| table.id == later.table.id)
+            })
+        })
+    }
+
     /// Returns whether any step, local or not, reads the rows of `table`.
     pub fn reads_table(&self, table: TableId) -> bool {
         self.steps.iter().flat_map(Step::list_read_tables).any(|id| id == table)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A lazy clone without any work migrates from a retired version, although the migration fills a local table from synced rows.
 # Promise: after `root_expired`, `sync --migrate` makes the clone usable again.
-# Cause: the adoption runs the migration on the clone's own root, which no node can rebuild. The hints of `sync` and `migrate` name each other.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine
 initialize_cluster 1; set_node_limit root_retention_seconds 1; start_cluster

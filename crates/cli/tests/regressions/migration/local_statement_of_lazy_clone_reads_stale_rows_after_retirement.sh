@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # After an unforced retirement, a migration gives a lazy clone the local rows that it gives a full clone with the same commits.
 # Promise: a lazy clone gives the answers of a full clone that has pulled the same commits, or an error.
-# Cause: the lazy clone cannot pull a root of the retired version, ignores that refusal, and runs the statement on its stale rows.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" "INSERT INTO t VALUES (1, 'old')" a
 export ANABRANCH_DAEMON=off

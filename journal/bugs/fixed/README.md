@@ -212,6 +212,7 @@
 - [A child passes to another row without a primary key after a retraction](keyless-parent-is-replaced-after-retraction.md)
 - [A child passes to another row of a table without a primary key](keyless-parent-is-replaced.md)
 - [A migration's join had no limit on a node](large-join-has-no-limit.md)
+- [One large migration prevented every new lazy clone](large-migration-prevented-lazy-clones.md)
 - [One large row blocked a queue on the remote](large-row-blocked-remote-queue.md)
 - [A long offline backlog evaluated every write since the switch](late-backlog-reads-all-writes.md)
 - [A late commit evaluated a step once for each of its rows](late-commit-evaluates-step-for-each-row.md)

@@ -85,7 +85,12 @@ pub(crate) fn create_clone(
     let mirror = mirrors.fetch_version(version)?;
     let fetch_version = |version| Ok(mirrors.fetch_version(version)?.branch);
     let (history, branch) = (&stores.history, &mirror.branch);
-    let versions = BranchVersions { history, branch, fetch_version: &fetch_version };
+    let versions = BranchVersions {
+        history,
+        branch,
+        mirror_store: &stores.mirror_store,
+        fetch_version: &fetch_version,
+    };
     let tables = report_omissions(&stores, versions.create_local_tables(branch.get_version())?);
     let mut working_set = None;
     if !tables.is_empty() {

@@ -33,11 +33,12 @@ pub(crate) fn prepare_local_tables(
         chains.take_while(|(left, right)| left.chain_hash == right.chain_hash).count();
     let common_version = SchemaVersion(common_count as u32);
     let (stores, state) = (workspace.stores.clone(), workspace.state.clone());
+    let mirror_store = &stores.mirror_store;
     let fetch_origin_version = |branch: &BranchState, version| {
         Ok(connections.open_origin_mirrors(&stores, &state, branch)?.fetch_version(version)?.branch)
     };
     let fetch_version = &|version| fetch_origin_version(&state.branch, version);
-    let versions = BranchVersions { history: &history, branch: &head, fetch_version };
+    let versions = BranchVersions { history: &history, branch: &head, mirror_store, fetch_version };
     for version in (common_version.0.max(1) + 1..=head.get_version().0).rev() {
         copy_to_previous_version(workspace, &versions, SchemaVersion(version))?;
     }
@@ -55,7 +56,8 @@ pub(crate) fn prepare_local_tables(
     }
     // The current branch's rows need no download, but only those of `target` must pass its migrations.
     let fetch_version = &|version| fetch_origin_version(target_state, version);
-    let versions = BranchVersions { history: &history, branch: target, fetch_version };
+    let versions =
+        BranchVersions { history: &history, branch: target, mirror_store, fetch_version };
     adopt_local_tables_from_branch(workspace, common_version, &versions)
 }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_history::{BULK_ROW_COUNT, Branch, History, HistoryError, merge_rows};
 use anabranch_migrate::{LocalOutput, MigrateError, MigrationRun, Plan, SyncedInput};
+use anabranch_mirror::{MirrorStore, RunCache};
 use anabranch_table::{
     DuplicateRule, Row, RowChange, Schema, SchemaVersion, Snapshot, TableSchema, diff_rows,
 };
@@ -201,6 +202,8 @@ pub(super) fn apply_local_steps(
 pub(crate) struct BranchVersions<'a> {
     pub history: &'a History,
     pub branch: &'a Branch,
+    /// Supplies the remote's run of a migration that is too large for a lazy clone.
+    pub mirror_store: &'a MirrorStore,
     /// Downloads a version that `branch` does not hold.
     pub fetch_version: &'a dyn Fn(SchemaVersion) -> Result<Branch>,
 }
@@ -232,6 +235,15 @@ impl BranchVersions<'_> {
             match plan.run_for_local_tables(self.history.get_context(), &rows) {
                 // An earlier release may have published a migration that fails now.
                 Err(MigrateError::RowsRejected { .. }) => {}
+                Err(error)
+                    if error.get_code() == ErrorCode::Limit
+                        && self.mirror_store.lazy_source.is_some() =>
+                {
+                    let cache = RunCache::new(self.mirror_store, plan);
+                    let published = cache.get_or_compute_run(self.history, &rows, &[])?.run;
+                    let run = plan.propagate(self.history.get_context(), &published, &rows)?;
+                    return Ok(SyncedInput::Run(run));
+                }
                 run => return Ok(SyncedInput::Run(run?)),
             }
         }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # `clone --lazy` succeeds after a published migration that rewrites a large table and copies one of its rows into a local table.
 # Promise: a lazy clone takes the remote's result of a migration, and `clone` only warns if a local statement fails.
-# Cause: a new clone computes the whole migration again for its local statements, which exceeds the limit of 100,000 fetched rows.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY, v TEXT)" \
   "$(render_series $([ -n "${CONTROL:-}" ] && echo 1000 || echo 100001)) INSERT INTO t SELECT i, 'v' FROM series" a

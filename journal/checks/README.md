@@ -29,5 +29,6 @@
 - [Testing the fixes of merges](testing-the-fixes-of-merges.md)
 - [Testing the fixes of operations](testing-the-fixes-of-operations.md)
 - [Testing the fixes of stores and background processes](testing-the-fixes-of-stores.md)
+- [Testing the fixes that testers made](testing-the-fixes-of-testers.md)
 - [The upgrade to 0.3.0 from each earlier release](upgrade-from-earlier-releases.md)
 - [Where the time of a sync goes](where-the-time-goes.md)

@@ -457,6 +457,7 @@
 - [A second BEGIN in a script kept the writes before it](second-begin-moves-rollback-point.md)
 - [The second clone with a short log dropped the rows that were still lost](second-recovering-clone.md)
 - [A second resolution against a retired delete discarded the first one's writes](second-restoration-after-retirement.md)
+- [A backup had the tag of the running collection](second-restore-has-same-tag.md)
 - [A second forced retirement dropped a commit without naming it](second-retirement-drops-commit.md)
 - [A second `resolve --sql` stored a wrong counter](second-sql-resolution-miscounts-counter.md)
 - [A copy passed to another row if no window function selected it](selected-copy-passes-to-other-row.md)

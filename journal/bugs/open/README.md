@@ -15,6 +15,7 @@
 - [Open differences between the engine and the oracle of the merge rules](oracle-histories.md)
 - [`ours` is refused for a retired delete that followed a backfill](ours-is-refused-for-delete-after-backfill.md)
 - [`sync --migrate --on-conflict theirs` fails on an uncommitted row](policy-skips-failing-uncommitted-row.md)
+- [A restored sibling history passes for a descendant of the collected state](restore-of-sibling-without-tag.md)
 - [`ours` gave a child to the row that replaced its parent at a retired version](retired-cascade-gives-child-to-new-parent.md)
 - [A retirement can turn a harmless older edit into a conflict](retirement-gives-false-conflict.md)
 - [The revert of a change that had won a pull restores an older value](revert-after-uncommitted-choice.md)

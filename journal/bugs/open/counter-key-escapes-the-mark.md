@@ -7,6 +7,7 @@
 ## How it showed
 
 Two clones each took a number with `RETURNING` and wrote an equal row with `REPLACE`. The rows became one without a conflict. So did rows whose key came from a counter under `GROUP BY`, or from `count(*) OVER ()` of another table.
+The [test of the testers' fixes](../../checks/testing-the-fixes-of-testers.md) added an upsert that assigns only columns with a merge rule, and whose conflict target is not the key.
 
 ## Cause
 
@@ -18,4 +19,4 @@ None was built. Marking each `REPLACE` after a query would stop equal idempotent
 
 ## Tests
 
-merge/returned_counter_key_with_replace_fuses_rows.sh is an expected failure.
+merge/returned_counter_key_with_replace_fuses_rows.sh and merge/upsert_on_other_unique_column_hides_counter_key.sh are expected failures.

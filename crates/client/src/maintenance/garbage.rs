@@ -92,7 +92,7 @@ fn collect_stores(
         }
     }
     let tag = match trigger {
-        Trigger::GrowthAfterExit => Some(encode_deferral_tag(&storage.read_state()?)),
+        Trigger::GrowthAfterExit => Some(encode_deferral_tag(storage)?),
         _ => None,
     };
     let read_roots = || storage.get_state_file().read_roots();

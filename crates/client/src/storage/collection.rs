@@ -51,16 +51,19 @@ impl CollectionScheduler {
     }
 }
 
-/// Returns what [`remove_collected_segments`] must know of the `state` before a collection.
-pub(crate) fn encode_deferral_tag(state: &CloneState) -> Vec<u8> {
-    encode(&(state.id, state.ancestry.generation))
+/// Returns what [`remove_collected_segments`] must know of the state before a collection.
+/// The nonce distinguishes it from the tag in a backup, which can have the same ID and generation.
+pub(crate) fn encode_deferral_tag(storage: &CloneStorage) -> Result<Vec<u8>> {
+    let state = storage.read_state()?;
+    let nonce = storage.get_options().file_system.generate_nonce();
+    Ok(encode(&(state.id, state.ancestry.generation, nonce)))
 }
 
 /// Removes the segments that a background collection has left in the clone's own store, if the saved `state`
 /// descends from the one that it marked. A restored state is older, or has a new ID. After a failure they stay.
 pub(super) fn remove_collected_segments(lock: &CloneLock, state: &CloneState) {
     let is_descendant = |tag: &[u8]| {
-        decode::<(CloneId, u64)>("deferral tag", tag).is_ok_and(|(id, generation)| {
+        decode::<(CloneId, u64, u64)>("deferral tag", tag).is_ok_and(|(id, generation, _)| {
             id == state.id
                 && generation <= state.ancestry.generation
                 && state.location.matches(&lock.fingerprints.clone)

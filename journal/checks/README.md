@@ -22,9 +22,11 @@
 - [A rollout at 833 commits a second](rollout-at-833-commits-a-second.md)
 - [A roofline for each target](rooflines.md)
 - [The sandbox fleet on separate machines](sandbox-fleet.md)
+- [Where the host fault test became less strict](strictness-of-the-host-fault-test.md)
 - [Testing the deltas of late rows](testing-the-deltas-of-late-rows.md)
 - [Testing the fixes of clients](testing-the-fixes-of-clients.md)
 - [Testing the fixes of inserts and types](testing-the-fixes-of-inserts-and-types.md)
+- [Testing the fixes of lazy clones and claims](testing-the-fixes-of-lazy-clones-and-claims.md)
 - [Testing the fixes of limits](testing-the-fixes-of-limits.md)
 - [Testing the fixes of merges](testing-the-fixes-of-merges.md)
 - [Testing the fixes of operations](testing-the-fixes-of-operations.md)

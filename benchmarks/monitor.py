@@ -1,4 +1,4 @@
-"""Prints this machine's cumulative CPU, disk and network counters each second, as JSON Lines.
+"""Prints this machine's CPU, disk, network and memory counters each second, as JSON Lines.
 
 Run it on every machine of a `fleet` run, with its output in a file that is named NAME.host or
 NAME.node. `time_table.py` reads those files.
@@ -18,6 +18,14 @@ def read_fields(path: Path, start: int = 0) -> list[int]:
     return [int(field) for field in path.read_text().split("\n")[0].split()[start:]]
 
 
+def read_used_memory_bytes() -> int:
+    """Returns the memory that is neither free nor a cache that the kernel can drop."""
+    lines = (line.split() for line in Path("/proc/meminfo").read_text().splitlines())
+    kib = {name.rstrip(":"): int(value) for name, value, *_ in lines}
+    cache_kib = kib["Buffers"] + kib["Cached"] - kib["Shmem"] + kib["SReclaimable"]
+    return (kib["MemTotal"] - kib["MemFree"] - cache_kib) * 1024
+
+
 def read_counters(directory: str) -> dict[str, float]:
     user, nice, system, idle, io_wait, irq, soft_irq, steal, *_ = read_fields(Path("/proc/stat"), 1)
     disks = [read_fields(path.parent / "stat") for path in Path("/sys/block").glob("*/device")]
@@ -35,6 +43,7 @@ def read_counters(directory: str) -> dict[str, float]:
         "sent_bytes": sum(read_fields(link / "tx_bytes")[0] for link in links),
         "received_bytes": sum(read_fields(link / "rx_bytes")[0] for link in links),
         "used_disk_bytes": shutil.disk_usage(directory).used,
+        "used_memory_bytes": read_used_memory_bytes(),
     }
 
 

@@ -160,7 +160,10 @@ def compute_usage(samples: Sequence[Counters], start: float, end: float) -> list
         100 * delta["disk_seconds"] / seconds,
         delta["disk_requests"] / seconds,
         *(delta[f"{name}_bytes"] / 1e6 / seconds for name in ("read", "written", "sent")),
-        max(it["used_disk_bytes"] for it in samples if it["time"] <= last["time"]) / 1e9,
+        *(
+            max(it[name] for it in samples if first["time"] <= it["time"] <= last["time"]) / 1e9
+            for name in ("used_disk_bytes", "used_memory_bytes")
+        ),
     ]
 
 
@@ -181,7 +184,7 @@ def print_timeline(
             rows.append([f"{first:.0f} to {last:.0f}", *get_percentiles(latencies, 50, 99), *usage])
         header = ["Seconds", "Sync p50", "Sync p99", "Computing, %", "Waiting for the disk, %"]
         header += ["Stolen, %", "Idle, %", "Disk busy, %", "Requests/s", "Read, MB/s"]
-        header += ["Written, MB/s", "Sent, MB/s", "Disk use, GB"]
+        header += ["Written, MB/s", "Sent, MB/s", "Peak disk use, GB", "Peak memory, GB"]
         print_table(f"The {select.__name__} of {len(samples)} {role}s", header, rows)
 
 

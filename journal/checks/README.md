@@ -23,6 +23,7 @@
 - [A roofline for each target](rooflines.md)
 - [The sandbox fleet on separate machines](sandbox-fleet.md)
 - [Where the host fault test became less strict](strictness-of-the-host-fault-test.md)
+- [Ten times the fleet on separate machines](ten-times-the-fleet-on-separate-machines.md)
 - [Testing the deltas of late rows](testing-the-deltas-of-late-rows.md)
 - [Testing the fixes of clients](testing-the-fixes-of-clients.md)
 - [Testing the fixes of inserts and types](testing-the-fixes-of-inserts-and-types.md)

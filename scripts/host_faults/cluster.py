@@ -9,10 +9,11 @@ import signal
 import subprocess
 import time
 import urllib.request
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from machines import BINARY, DiskImage, Json, run_shell, wait_until
+from machines import BINARY, DiskImage, Json, PortReservation, run_shell, wait_until
 
 UNPRIVILEGED_NODE_FAULTS = [
     "kill_node",
@@ -31,11 +32,8 @@ FIRST_GROUP_ID = 61000
 class Cluster:
     """With `has_namespace`, it configures the run's network namespace, and the nodes share an image."""
 
-    def __init__(self, base_port: int, limits: list[str], has_namespace: bool) -> None:
+    def __init__(self, limits: list[str], has_namespace: bool) -> None:
         self.has_namespace = has_namespace
-        self.ports = [base_port + index for index in range(3)]
-        addresses = ",".join(f"127.0.0.1:{port}" for port in self.ports)
-        self.url = f"anabranch://{addresses}"
         Path("remote").mkdir()
         self.image = DiskImage("remote") if has_namespace else None
         if has_namespace:
@@ -43,6 +41,10 @@ class Cluster:
             run_shell("ip link set lo up; nft add table ip faults")
             run_shell("nft 'add chain ip faults output { type filter hook output priority 0; }'")
             run_shell("nft 'add chain ip faults input { type filter hook input priority 0; }'")
+        self.reservation = PortReservation()
+        self.ports, self.server_ports = self.reservation.ports[:3], self.reservation.ports[3:]
+        addresses = ",".join(f"127.0.0.1:{port}" for port in self.ports)
+        self.url = f"anabranch://{addresses}"
         run_shell(f"{BINARY} cluster init --data remote --addresses {addresses} --tls")
         os.environ["ANABRANCH_TOKEN"] = Path("remote/admin.token").read_text().strip()
         os.environ["ANABRANCH_CA_FILE"] = str(Path(shutil.copy("remote/ca.pem", ".")).absolute())
@@ -65,9 +67,19 @@ class Cluster:
                 group=FIRST_GROUP_ID + index if self.has_namespace else None,
             )
 
+    def read_log_end(self, index: int) -> str:
+        lines = Path(f"node{index + 1}.log").read_text().splitlines()
+        return "\n".join([f"The end of node{index + 1}.log:", *lines[-15:]])
+
+    def assert_running(self, indexes: Iterable[int] = range(3)) -> None:
+        for index in indexes:
+            if (status := self.processes[index].poll()) is not None:
+                message = f"node {index + 1} has exited with {status}. {self.read_log_end(index)}"
+                raise AssertionError(message)
+
     def stop_node(self, index: int, signal_number: int = signal.SIGKILL) -> None:
+        self.assert_running([index])
         process = self.processes[index]
-        assert process.poll() is None, f"node {index + 1} has exited with {process.returncode}"
         process.send_signal(signal_number)
         process.wait(60)
 
@@ -105,7 +117,15 @@ class Cluster:
         return [it for it in nodes if it["is_serving"] and it["role"] in ("leader", "follower")]
 
     def wait_for_all_voters(self) -> None:
-        wait_until(lambda: len(self.list_serving_voters()) == 3)
+        def are_all_serving() -> bool:
+            self.assert_running()
+            return len(self.list_serving_voters()) == 3
+
+        try:
+            wait_until(are_all_serving)
+        except TimeoutError as error:
+            logs = "\n".join(map(self.read_log_end, range(3)))
+            raise TimeoutError(f"only {self.list_serving_voters()} serve.\n{logs}") from error
 
     def find_leader(self) -> int | None:
         for node in self.list_serving_voters():
@@ -158,6 +178,7 @@ class Cluster:
         self, fault: str, generator: random.Random, leader_probability: float = 0.7
     ) -> None:
         """Returns when the fault has ended."""
+        self.assert_running()
         index = self.find_leader()
         if index is None or generator.random() > leader_probability:
             index = generator.randrange(3)

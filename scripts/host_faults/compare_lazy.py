@@ -293,11 +293,10 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, nargs=2, default=[0, 20], metavar=("FIRST", "END"))
     parser.add_argument("--steps", type=int, default=120)
     parser.add_argument("--node-limit", action="append", default=[], metavar="KEY=VALUE")
-    parser.add_argument("--base-port", type=int, default=9721, help="the first of three ports")
     options = parser.parse_args()
     enter_directory(options.directory)
     host = Host("host", has_image=False)
-    cluster = Cluster(options.base_port, options.node_limit, has_namespace=False)
+    cluster = Cluster(options.node_limit, has_namespace=False)
     try:
         cluster.wait_for_all_voters()
         histories = [TwinHistory(seed, cluster.url, host) for seed in range(*options.seeds)]

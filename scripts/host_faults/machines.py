@@ -5,6 +5,7 @@ import json
 import os
 import random
 import signal
+import socket
 import struct
 import subprocess
 import threading
@@ -20,6 +21,8 @@ BINARY = str(Path(os.environ["ANABRANCH_BINARY"]).absolute())
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 COMMAND_TIMEOUT_S = 120
+PORT_BLOCK_SIZE = 32
+BASE_PORTS = range(1024, 9216, PORT_BLOCK_SIZE)
 
 
 def run_shell(command: str, check: bool = True) -> str:
@@ -48,6 +51,24 @@ def wait_until(condition: Callable[[], object], timeout_s: float = 60) -> None:
         if time.monotonic() > deadline:
             raise TimeoutError(f"the condition is false after {timeout_s} s")
         time.sleep(0.05)
+
+
+class PortReservation:
+    """Locks a block of free loopback ports while it exists. See docs/internals/testing.md."""
+
+    def __init__(self) -> None:
+        directory = Path(f"/dev/shm/anabranch-test-ports-{os.geteuid()}")
+        directory.mkdir(exist_ok=True)
+        for base_port in random.sample(BASE_PORTS, len(BASE_PORTS)):
+            self.ports = range(base_port, base_port + PORT_BLOCK_SIZE)
+            self.lock = (directory / str(base_port)).open("w")
+            with suppress(OSError):
+                fcntl.flock(self.lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                for port in self.ports:
+                    socket.create_server(("127.0.0.1", port)).close()
+                return
+            self.lock.close()
+        raise RuntimeError(f"no block of ports in {BASE_PORTS} is free")
 
 
 class Recorder:

@@ -37,7 +37,7 @@ class Run:
         self.recorder.record_event("options", node_limits=options.node_limit)
         is_privileged = not options.unprivileged
         self.hosts = [Host(f"host{index}", is_privileged) for index in range(options.hosts)]
-        self.cluster = Cluster(options.base_port, options.node_limit, is_privileged)
+        self.cluster = Cluster(options.node_limit, is_privileged)
         self.is_over = threading.Event()
         self.urls = [f"{self.cluster.url}/{name}" for name in ("first", "second")]
         self.agents: list[Agent] = []
@@ -64,7 +64,7 @@ class Run:
             url = self.urls[index == 2]
             self.watchers.append(Watcher(self.recorder, f"watcher{index}", url, is_lazy))
         for index in range(self.options.servers):
-            name, port = f"server{index}", self.options.base_port + 3 + index
+            name, port = f"server{index}", self.cluster.server_ports[index]
             self.servers.append(
                 FollowingServer(self.recorder, name, self.urls[0], port, index % 2 == 0)
             )
@@ -232,6 +232,7 @@ class Run:
             thread.join(max(0, deadline - time.monotonic()))
         if any(thread.is_alive() for thread in threads):
             self.recorder.record_event("violation", message="a step runs 150 s after the faults")
+        self.cluster.assert_running()
         self.record_final_state()
 
     def stop_processes(self) -> None:
@@ -269,9 +270,6 @@ def main() -> int:
         "--cold-disk",
         action="store_true",
         help="keep evicting the nodes' stores from the page cache",
-    )
-    parser.add_argument(
-        "--base-port", type=int, default=9701, help="the first port of the nodes and servers"
     )
     parser.add_argument(
         "--unprivileged",

@@ -209,11 +209,10 @@ def main() -> int:
     parser.add_argument("--hosts", type=int, default=6)
     parser.add_argument("--lazy-clones", type=int, default=40, help="how many agents are lazy")
     parser.add_argument("--kill-rate", type=float, default=0.02, help="of all commands")
-    parser.add_argument("--base-port", type=int, default=9711, help="the first of three ports")
     options = parser.parse_args()
     enter_directory(options.directory)
     hosts = [Host(f"host{index}", has_image=False) for index in range(options.hosts)]
-    cluster = Cluster(options.base_port, [], has_namespace=False)
+    cluster = Cluster([], has_namespace=False)
     try:
         run_queue(options, cluster, hosts)
     finally:

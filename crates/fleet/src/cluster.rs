@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::driver::{Progress, RunDirectories};
 use crate::faults::shim::{ShimControl, build_shim};
-use crate::ports::{PortReservation, reserve_port};
+use crate::ports::{PortReservation, reserve_ports};
 use crate::process::Process;
 use crate::product::{BULK_TIMEOUT, Product, convert_path};
 use crate::rekey::usage::Usage;
@@ -118,7 +118,7 @@ pub struct Cluster {
     /// The binary with the admin token.
     pub client: Product,
     pub directory: PathBuf,
-    _port_reservations: Vec<PortReservation>,
+    port_reservations: Vec<PortReservation>,
 }
 
 impl Cluster {
@@ -129,10 +129,17 @@ impl Cluster {
         node_count: usize,
         uses_tls: bool,
     ) -> Result<Self> {
-        let reservations = (0..node_count).map(|_| reserve_port()).collect::<Result<Vec<_>>>()?;
-        let addresses = Vec::from_iter(reservations.iter().map(|it| it.address.clone()));
-        let cluster = Self::create_at(product, directories, &addresses, uses_tls)?;
-        Ok(Self { _port_reservations: reservations, ..cluster })
+        let reservation = reserve_ports(node_count)?;
+        let cluster = Self::create_at(product, directories, &reservation.addresses, uses_tls)?;
+        Ok(Self { port_reservations: vec![reservation], ..cluster })
+    }
+
+    /// Configures one more node. No node may have started.
+    pub fn add_node(self, product: &Product, directories: &RunDirectories) -> Result<Self> {
+        // In the directory of an existing cluster, `cluster init` adds nodes.
+        let mut cluster = Self::create(product, directories, 1, self.ca_file.is_some())?;
+        cluster.port_reservations.extend(self.port_reservations);
+        Ok(cluster)
     }
 
     fn create_at(
@@ -162,7 +169,7 @@ impl Cluster {
                 .with_variables([("ANABRANCH_TOKEN", description.token.into())])
                 .with_variables(description.ca_file.map(|path| ("ANABRANCH_CA_FILE", path.into()))),
             directory,
-            _port_reservations: Vec::new(),
+            port_reservations: Vec::new(),
         })
     }
 

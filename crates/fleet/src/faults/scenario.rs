@@ -143,8 +143,7 @@ impl Scenario {
     ) -> Result<Injector> {
         let mut cluster = Cluster::create(product, directories, self.voter_count, self.uses_tls)?;
         if self.changes_membership {
-            // In the directory of an existing cluster, `cluster init` adds nodes.
-            cluster = Cluster::create(product, directories, 1, self.uses_tls)?;
+            cluster = cluster.add_node(product, directories)?;
         }
         self.settings.iter().try_for_each(|&(key, value)| cluster.replace_setting(key, value))?;
         cluster.nodes.iter_mut().for_each(|node| node.loses_witness = self.loses_witnesses);

@@ -6,6 +6,5 @@ require_idle_machine exclusive
 scripts=$(grep -l '^assert_prepared_push ' "$suite_directory"/*/*.sh) || fail_setup "no script calls assert_prepared_push"
 for script in $scripts; do
   echo "${script#"$suite_directory/"}"
-  # The inner script must reserve its ports in the same directory as all others.
-  TMPDIR=${port_lock_directory%/*} MEASURES_STALL=1 ANABRANCH_BINARY=$binary "$script" || exit
+  TMPDIR=${work_directory%/*} MEASURES_STALL=1 ANABRANCH_BINARY=$binary "$script" || exit
 done

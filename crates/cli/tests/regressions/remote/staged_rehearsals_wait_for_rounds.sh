@@ -8,7 +8,7 @@ require_programs jq "${binary%/*}/fleet"
 measure_p99_ms() {
   local file
   mkdir "$1"
-  FLEET_PORTS=$base_port..$((base_port + 31)) "${binary%/*}/fleet" throughput --binary "$binary" --work-directory "$1" --rows 1200000 \
+  "${binary%/*}/fleet" throughput --binary "$binary" --work-directory "$1" --rows 1200000 \
     --clones 3000 --connections 1500 --commits 8 --rate 1100 --version 1 --limit cache_mib=128 "${@:2}" &>"$1.log" &
   wait_until 200 grep -qs Pushing "$1.log" || fail_setup "fleet has not started: $(tail -n 1 "$1.log")"
   for _ in {1..5}; do
@@ -19,6 +19,5 @@ measure_p99_ms() {
   sed -n 's/^Ordinary pushes: .* p99 \([0-9]*\)\.[0-9] ms.*/\1/p' "$1.log"
 }
 
-reserve_ports
 option=--stage; [ -z "${CONTROL:-}" ] || option=
 assert_ratio "p99 ms beside a staged version / without one" "$(measure_p99_ms tested $option)" "$(measure_p99_ms baseline)" 5 150

@@ -53,7 +53,7 @@ pub struct Node {
     pub product: Product,
     /// Whether each start finds no witness, as after a reboot.
     pub loses_witness: bool,
-    log_path: PathBuf,
+    pub log_path: PathBuf,
     process: Option<Process>,
 }
 
@@ -314,16 +314,26 @@ impl Cluster {
         })
     }
 
+    pub fn wait_for_leader(&self) -> Result<usize> {
+        retry_until(get_time() + ELECTION_TIMEOUT, POLL_INTERVAL, || self.find_leader())
+    }
+
     /// Kills the leader and starts it again after `downtime`.
     pub fn restart_leader(&mut self, downtime: u64, progress: Progress) -> Result<()> {
-        let wait_for_leader = |cluster: &Self| {
-            retry_until(get_time() + ELECTION_TIMEOUT, POLL_INTERVAL, || cluster.find_leader())
-        };
-        let old_leader = wait_for_leader(self)?;
+        self.restart_node(self.wait_for_leader()?, downtime, progress)
+    }
+
+    /// Like [`Self::restart_leader`], for a caller that knows the leader.
+    pub fn restart_node(
+        &mut self,
+        old_leader: usize,
+        downtime: u64,
+        progress: Progress,
+    ) -> Result<()> {
         self.nodes[old_leader].kill_process();
         let restart_time = get_time() + downtime;
         progress.print_message(format_args!("Killed the leader, node {old_leader}, with SIGKILL"));
-        let new_leader = wait_for_leader(self)?;
+        let new_leader = self.wait_for_leader()?;
         progress.print_message(format_args!("Node {new_leader} is the new leader"));
         sleep_until(restart_time)?;
         progress.print_message(format_args!("Restarting node {old_leader}"));

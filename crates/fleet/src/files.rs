@@ -47,7 +47,10 @@ pub fn visit_files(directory: &Path, visit: &mut dyn FnMut(&Path, &fs::Metadata)
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
         match fs::symlink_metadata(&path) {
-            Ok(metadata) if metadata.is_dir() => visit_files(&path, visit)?,
+            Ok(metadata) if metadata.is_dir() => match visit_files(&path, visit) {
+                Err(_) if !path.exists() => {}
+                result => result?,
+            },
             Ok(metadata) if metadata.is_file() => visit(&path, &metadata),
             _ => {}
         }

@@ -14,7 +14,9 @@ use serde::Serialize;
 
 use crate::check::RunRecords;
 use crate::check::verdict::Verdict;
+use crate::disk_peaks::DiskPeak;
 use crate::driver::cost::HostCost;
+use crate::node_logs::NodeJobs;
 use crate::record::{Operation, Record, SyncCause, SyncOutput};
 use crate::time::{MILLISECOND, convert_to_seconds};
 use crate::workload::Workload;
@@ -137,6 +139,11 @@ pub struct Report {
     initial_host_disk_bytes: u64,
     final_host_disk_bytes: u64,
     pub remote_disk_bytes: Option<u64>,
+    /// The administrator's clone uses the first store.
+    store_peaks: Vec<DiskPeak>,
+    /// These two are known only for a local cluster.
+    pub node_peaks: Vec<DiskPeak>,
+    pub node_jobs: Option<NodeJobs>,
     pub checks: Verdict,
 }
 
@@ -217,6 +224,9 @@ impl Report {
             initial_host_disk_bytes: run.hosts.iter().map(|host| host.initial_disk_bytes).sum(),
             final_host_disk_bytes: run.hosts.iter().map(|host| host.final_disk_bytes).sum(),
             remote_disk_bytes: None,
+            store_peaks: run.hosts.iter().flat_map(|host| host.store_peaks.clone()).collect(),
+            node_peaks: Vec::new(),
+            node_jobs: None,
             checks,
         }
     }
@@ -312,6 +322,11 @@ impl Display for Report {
         let remote = self.remote_disk_bytes.map_or("not measured".to_owned(), format_size);
         let format_cost =
             |cost: Option<HostCost>| cost.map_or("not measured".to_owned(), |it| it.to_string());
+        let format_peaks = |peaks: &[DiskPeak]| match peaks {
+            [] => "not measured".to_owned(),
+            _ => Vec::from_iter(peaks.iter().map(DiskPeak::to_string)).join(", "),
+        };
+        let jobs = self.node_jobs.as_ref().map_or("not measured".to_owned(), NodeJobs::to_string);
         let lines = [
             ("sync", self.sync.to_string()),
             ("  no conflict or own upgrade", self.plain_sync.to_string()),
@@ -337,6 +352,9 @@ impl Display for Report {
             ("a host during the rollout", format_cost(self.rollout_host_cost)),
             ("disk on hosts", format!("{initial} before, {last} after")),
             ("disk on the remote", remote),
+            ("peak disk of each store", format_peaks(&self.store_peaks)),
+            ("peak disk of each node", format_peaks(&self.node_peaks)),
+            ("jobs of the nodes", jobs),
         ];
         write!(formatter, "Promises\n{}\nMeasurements\n", self.checks)?;
         lines.iter().try_for_each(|(name, value)| writeln!(formatter, "  {name:<28} {value}"))

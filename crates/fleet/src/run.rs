@@ -5,16 +5,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 
 use crate::check::{FinalClone, RunRecords, check_run};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Node};
+use crate::disk_peaks::measure_disk_peaks;
 use crate::driver::host::Host;
 use crate::driver::load::load_database;
 use crate::driver::{DirectoryOptions, HostConfig, Progress, Task, join_thread, run_concurrently};
 use crate::files::measure_disk_use;
+use crate::node_logs::{NodeJobs, is_version_built};
 use crate::product::Product;
 use crate::report::{Report, write_samples};
 use crate::simulation::Simulation;
 use crate::throughput::clients::Endpoint;
-use crate::time::{MILLISECOND, SECOND, convert_to_seconds, get_time, sleep_until};
+use crate::time::{MILLISECOND, SECOND, convert_to_seconds, get_time, sleep_for, sleep_until};
 use crate::workload::Workload;
 
 /// Above this many agents on a host, processes each run several agents.
@@ -70,6 +72,43 @@ pub struct RunOptions {
     /// Kill the leader of the local cluster at this time in the run, and restart it 5 s later
     #[arg(long = "kill-leader-at", value_name = "SECONDS", conflicts_with = "url")]
     leader_kill_seconds: Option<u64>,
+    /// Instead, kill it as soon as all nodes have built the rekey
+    #[arg(long = "kill-leader-after-build", conflicts_with_all = ["url", "leader_kill_seconds"])]
+    kills_leader_after_build: bool,
+}
+
+impl RunOptions {
+    /// Kills and restarts the leader if an option asks for it, and returns the time of the kill.
+    fn restart_leader(
+        &self,
+        cluster: &mut Cluster,
+        start_time: u64,
+        progress: Progress,
+    ) -> Result<Option<u64>> {
+        let leader = if let Some(seconds) = self.leader_kill_seconds {
+            sleep_until(start_time + seconds * SECOND)?;
+            cluster.wait_for_leader()?
+        } else if self.kills_leader_after_build {
+            // The switch can follow within 0.1 s, so the leader is looked up before.
+            let (mut leader, mut lookup_time) = (cluster.wait_for_leader()?, get_time());
+            let deadline = start_time + self.agents.workload.get_duration();
+            while !is_version_built(cluster, 2)? {
+                ensure!(get_time() < deadline, "the nodes have not built version 2 during the run");
+                if get_time() > lookup_time + SECOND {
+                    let is_leader =
+                        |node: &Node| node.read_metric("is_leader").is_ok_and(|it| it > 0.0);
+                    leader = cluster.nodes.iter().position(is_leader).unwrap_or(leader);
+                    lookup_time = get_time();
+                }
+                sleep_for(2 * MILLISECOND)?;
+            }
+            leader
+        } else {
+            return Ok(None);
+        };
+        let kill_time = get_time();
+        cluster.restart_node(leader, 5 * SECOND, progress).map(|()| Some(kill_time))
+    }
 }
 
 pub fn run_benchmark(options: &RunOptions, product: &Product) -> Result<Report> {
@@ -107,22 +146,33 @@ pub fn run_benchmark(options: &RunOptions, product: &Product) -> Result<Report> 
         Simulation::create(workload, 0, endpoint, directories.work.path())
     });
     let simulation = simulation.transpose()?;
-    let mut restart_leader = |start_time| {
-        if let (Some(cluster), Some(seconds)) = (&mut cluster, options.leader_kill_seconds) {
-            sleep_until(start_time + seconds * SECOND)?;
-            cluster.restart_leader(5 * SECOND, progress)?;
-        }
-        Ok(())
-    };
-    run_beside_workload(&host, |start_time| {
-        let simulate = || simulation.map_or(Ok(()), |it| it.run(start_time, &directories.output));
-        run_concurrently([Box::new(simulate) as Task, Box::new(|| restart_leader(start_time))])
+    let nodes = cluster.iter().flat_map(|cluster| &cluster.nodes);
+    let node_directories =
+        Vec::from_iter(nodes.map(|it| it.description.get_directory().to_owned()));
+    let (times, node_peaks) = measure_disk_peaks(&node_directories, || {
+        run_beside_workload(&host, |start_time| {
+            let mut kill_time = None;
+            let simulate =
+                || simulation.map_or(Ok(()), |it| it.run(start_time, &directories.output));
+            let restart_leader = || {
+                if let Some(cluster) = &mut cluster {
+                    kill_time = options.restart_leader(cluster, start_time, progress)?;
+                }
+                Ok(())
+            };
+            run_concurrently([Box::new(simulate) as Task, Box::new(restart_leader)])?;
+            Ok((start_time, kill_time))
+        })
     })?;
+    let (start_time, kill_time) = times?;
     let remote_disk_bytes =
         cluster.as_ref().map(|it| measure_disk_use(&it.directory)).transpose()?;
     progress.print_message("Checking the history and the final rows");
     let mut report = check_local_run(&host.config, &client, true)?;
     report.remote_disk_bytes = remote_disk_bytes;
+    report.node_peaks = node_peaks;
+    report.node_jobs =
+        cluster.as_ref().map(|it| NodeJobs::read(it, start_time, kill_time)).transpose()?;
     report.write_summary(&directories.output)?;
     Ok(report)
 }

@@ -20,6 +20,7 @@ use super::cost::HostCost;
 use super::recorded_clone::RecordedClone;
 use super::{HostConfig, Progress, Task, join_thread, run_concurrently};
 use crate::dataset::schema::FINAL_VERSION;
+use crate::disk_peaks::{DiskPeak, measure_disk_peaks};
 use crate::files::{measure_disk_use, visit_files};
 use crate::process::Process;
 use crate::product::{Product, find_repair_warning, get_first_cell};
@@ -53,6 +54,8 @@ pub struct HostSummary {
     /// Disk use of stores and clones, counting each hard-linked file once.
     pub initial_disk_bytes: u64,
     pub final_disk_bytes: u64,
+    /// Those of the shared stores. The administrator's clone uses the first one of host 0.
+    pub store_peaks: Vec<DiskPeak>,
 }
 
 pub struct Host {
@@ -168,10 +171,14 @@ impl Host {
             self.save_state(start_time)?;
         }
         let mut daemons = self.start_daemons()?;
-        let (result, costs) = std::thread::scope(|scope| {
-            let monitor = scope.spawn(|| self.measure_costs(start_time));
-            (self.run_tasks(start_time), join_thread(monitor))
-        });
+        let stores = self.list_measured_store_agents().filter(|_| !self.config.verifies_reads);
+        let stores = Vec::from_iter(stores.filter_map(|it| self.config.get_store_directory(it)));
+        let ((result, costs), store_peaks) = measure_disk_peaks(&stores, || {
+            std::thread::scope(|scope| {
+                let monitor = scope.spawn(|| self.measure_costs(start_time));
+                (self.run_tasks(start_time), join_thread(monitor))
+            })
+        })?;
         let [steady_cost, rollout_cost] = costs?;
         let result = result.and_then(|()| {
             let exit_count = daemons.iter_mut().map(Process::is_running).filter(|is| !is).count();
@@ -193,6 +200,7 @@ impl Host {
             rollout_cost,
             initial_disk_bytes: self.initial_disk_bytes,
             final_disk_bytes: self.measure_disk_use()?,
+            store_peaks,
         };
         let name = format!("host-{}.summary", summary.host_index);
         fs::write(self.config.output_directory.join(name), serde_json::to_vec(&summary)?)?;

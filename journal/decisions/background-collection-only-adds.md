@@ -20,17 +20,16 @@ so the list is never needed for correctness.
 
 The next write removes the segments under the clone's lock, if all of these hold:
 
-- The clone has the same ID and location, and its generation has not fallen.
+- The clone's state is the marked one, or [writers have derived it from that one](../bugs/fixed/restore-of-sibling-without-tag.md) since. An ID and a generation were tried first, and proved too little three times.
 - The store has the fingerprint from before the collection.
 - The victims still have that state, and they and the new segments have the same inode, change time and length.
 - The collector [found every live record outside the victims](../bugs/fixed/restore-during-collection-loses-rows.md) after it had recorded those attributes.
-- No write during the collection found a state that was older than the collector's.
 
 Otherwise it drops the list and makes a collection due, which has nothing to copy.
 
 ## Cost
 
-- Each write looks for one file twice, and tests the collector's lock. An idle clone keeps its garbage, and both copies of the rewritten records, until its next write, `fetch` or `gc`.
+- Each write looks for one file three times, and tests the collector's lock. An idle clone keeps its garbage, and both copies of the rewritten records, until its next write, `fetch` or `gc`.
 - The write that removes segments waits while the kernel frees them, which the collector used to do in small steps. It was not timed.
 - The collector no longer lingers for up to a minute, and the store is no longer marked twice.
 

@@ -14,7 +14,7 @@ The tag held only the clone's ID and generation. Both histories had reached the 
 
 ## Fix
 
-The tag also holds a nonce. A backup [without a tag](../open/restore-of-sibling-without-tag.md) still loses rows.
+The tag also holds a nonce. A backup [without a tag](restore-of-sibling-without-tag.md) needed another fix.
 
 ## Attempts that failed
 

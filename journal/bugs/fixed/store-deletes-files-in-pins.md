@@ -23,8 +23,8 @@ None.
 
 ## Cost
 
-A damaged pin of format version 1 whose clone is deleted stays on disk, and keeps no chunks. A user's directory, hard link or `.path` file in `pins`
-can still make a collection fail.
+A damaged pin of format version 1 whose clone is deleted stays on disk, and keeps no chunks. A user's directory in `pins` is ignored.
+A hard link or a `.path` file that is no pin still stops the collection with its name. It cannot be told from a damaged pin, whose clone may need any chunk.
 
 ## Tests
 

@@ -9,9 +9,8 @@ use anabranch_mirror::{
 use anabranch_store::{ChunkStore, GcOptions, Pin};
 
 use crate::storage::{
-    CloneStorage, MissingChunkPolicy, PIN_ID, Stores, encode_deferral_tag, find_oldest_version,
-    find_store_upstreams, require_own_files, require_shareable_store, require_sole_owner,
-    try_register_clone,
+    CloneStorage, MissingChunkPolicy, PIN_ID, Stores, find_oldest_version, find_store_upstreams,
+    require_own_files, require_shareable_store, require_sole_owner, try_register_clone,
 };
 use crate::{Error, Result};
 
@@ -91,18 +90,14 @@ fn collect_stores(
             }
         }
     }
-    let tag = match trigger {
-        Trigger::GrowthAfterExit => Some(encode_deferral_tag(storage)?),
-        _ => None,
-    };
     let read_roots = || storage.get_state_file().read_roots();
     let mut report = GarbageReport::default();
     // The store inside the clone is the first.
     for (index, store) in stores.list_stores().enumerate() {
-        let deferral_tag = tag.as_deref().filter(|_| index == 0);
+        let defers_removal = trigger == Trigger::GrowthAfterExit && index == 0;
         // A fetch daemon can start a collection without any write to this clone.
         if trigger != Trigger::Request && !store.reopen()?.should_collect_garbage()?
-            || deferral_tag.is_some() && store.has_deferred_removal()?
+            || defers_removal && store.has_deferred_removal()?
         {
             continue;
         }
@@ -112,7 +107,7 @@ fn collect_stores(
             extra_roots: Some(&read_roots),
             lower_layer,
             lease_timeout,
-            deferral_tag,
+            deferral_owner: defers_removal.then(|| storage.get_state_file()),
             ..options
         };
         let collected = store.collect_garbage(&options)?;

@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anabranch_base::{Record, decode, decode_prefix, encode};
-use anabranch_protocol::CloneId;
+use anabranch_base::{Record, decode_prefix};
 use anabranch_table::SchemaVersion;
 
 use super::registration::get_leased_version;
@@ -28,9 +27,8 @@ impl CollectionScheduler {
         // A fetch grows the store without saving a state.
         if stores.get_own_store().has_deferred_removal().unwrap_or(false)
             && let Ok(Some(lock)) = CloneLock::try_acquire(storage, Duration::ZERO)
-            && let Ok(state) = lock.load_state()
         {
-            remove_collected_segments(&lock, &state);
+            remove_collected_segments(&lock);
         }
         let is_due = || stores.take_due_maintenance();
         match &self.collector {
@@ -51,25 +49,10 @@ impl CollectionScheduler {
     }
 }
 
-/// Returns what [`remove_collected_segments`] must know of the state before a collection.
-/// The nonce distinguishes it from the tag in a backup, which can have the same ID and generation.
-pub(crate) fn encode_deferral_tag(storage: &CloneStorage) -> Result<Vec<u8>> {
-    let state = storage.read_state()?;
-    let nonce = storage.get_options().file_system.generate_nonce();
-    Ok(encode(&(state.id, state.ancestry.generation, nonce)))
-}
-
-/// Removes the segments that a background collection has left in the clone's own store, if the saved `state`
-/// descends from the one that it marked. A restored state is older, or has a new ID. After a failure they stay.
-pub(super) fn remove_collected_segments(lock: &CloneLock, state: &CloneState) {
-    let is_descendant = |tag: &[u8]| {
-        decode::<(CloneId, u64, u64)>("deferral tag", tag).is_ok_and(|(id, generation, _)| {
-            id == state.id
-                && generation <= state.ancestry.generation
-                && state.location.matches(&lock.fingerprints.clone)
-        })
-    };
-    lock.stores.get_own_store().remove_deferred_segments(is_descendant).ok();
+/// Removes the segments that a background collection has left in the clone's own store, if the saved state
+/// descends from the one that it marked. After a failure they stay.
+pub(super) fn remove_collected_segments(lock: &CloneLock) {
+    lock.stores.get_own_store().remove_deferred_segments(&lock.get_stored_state()).ok();
 }
 
 /// Returns the lock that `acquire` takes, after freeing the space of the segments that a background collection
@@ -82,8 +65,7 @@ pub(crate) fn acquire_write_lock(
     if !lock.stores.get_own_store().has_deferred_removal().unwrap_or(false) {
         return Ok(lock);
     }
-    let Ok(state) = lock.load_state() else { return Ok(lock) };
-    remove_collected_segments(&lock, &state);
+    remove_collected_segments(&lock);
     // The space stays allocated while the views of the cache or the lock have those segments open.
     storage.get_cache().close_removed_segments();
     drop(lock);

@@ -36,7 +36,7 @@ fn save_state(
     state: &mut CloneState,
 ) -> Result<()> {
     if state != old_state {
-        remove_collected_segments(lock, old_state);
+        remove_collected_segments(lock);
     }
     match lock.write_state(stores, old_state, state) {
         Err(StoreError::InDoubt(cause)) => return Err(Error::from(*cause).into_in_doubt()),

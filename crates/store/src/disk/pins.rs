@@ -159,9 +159,12 @@ impl DiskStore {
         for (name, path) in self.list_subdirectory(PINS_DIRECTORY)? {
             let is_pin = !name.ends_with(".tmp") && name != SENTINEL_FILE;
             let Some(id) = parse_pin_id(&name).filter(|_| is_pin) else { continue };
+            // A directory belongs to the user of the store's directory.
+            let metadata = self.get_optional_metadata(&path)?;
+            let Some(metadata) = metadata.filter(|it| !it.is_directory) else { continue };
             if path.extension() == Some(PATH_EXTENSION.as_ref()) {
                 pins.push(PinFile { id, target: self.resolve_path_pin(&path)?, path });
-            } else if let Some(metadata) = self.get_optional_metadata(&path)? {
+            } else {
                 links.push((id, path, metadata));
             }
         }

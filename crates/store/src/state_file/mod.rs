@@ -93,7 +93,12 @@ pub struct State {
 impl State {
     /// Returns whether both have the same generation and contents. Their annotations may differ.
     pub fn has_same_record(&self, other: &Self) -> bool {
-        (self.generation, self.checksum) == (other.generation, other.checksum)
+        self.get_record_id() == other.get_record_id()
+    }
+
+    /// Returns the generation and the checksum of the contents.
+    pub(crate) fn get_record_id(&self) -> (u64, u64) {
+        (self.generation, self.checksum)
     }
 
     fn is_durable(&self) -> bool {

@@ -320,7 +320,9 @@ fn segment_whose_live_records_do_not_fit_on_the_disk_is_kept() {
 fn collection_keeps_unrelated_files_among_pins_and_leases() {
     let process = SimulatedFileSystem::new(0);
     let store = create_store(&process);
-    process.create_directory_all(Path::new("/store/leases")).unwrap();
+    for name in ["leases", "pins/drafts", "pins/drafts.path"] {
+        process.create_directory_all(&Path::new("/store").join(name)).unwrap();
+    }
     let paths = ["pins/notes", "pins/notes.txt", "leases/notes", "leases/notes.txt"]
         .map(|name| Path::new("/store").join(name));
     paths.iter().for_each(|path| process.write_file_atomically(path, b"text").unwrap());
@@ -336,7 +338,9 @@ fn deferred_segments_stay_until_a_later_call_removes_them() {
     let [root, garbage] = [0..40, 40..200].map(|it| put_tree(&store, create_leaves(it, 200_000)));
     store.write_reference("head", &root).unwrap();
     let old_segments = list_segments(&process);
-    let options = GcOptions { deferral_tag: Some(b"tag"), ..GcOptions::inline() };
+    let state_file = StateFile::create(process.to_shared(), Path::new("/state"), &[], b"").unwrap();
+    let state = state_file.read().unwrap();
+    let options = GcOptions { deferral_owner: Some(&state_file), ..GcOptions::inline() };
 
     let first = store.collect_garbage(&options).unwrap();
     assert!(first.copied_bytes > 0 && first.removed_bytes == 0, "{first:?}");
@@ -351,12 +355,13 @@ fn deferred_segments_stay_until_a_later_call_removes_them() {
     assert_eq!(read_leaves(&open_store(&copy), &root).unwrap().len(), 40);
 
     // The copy lacks the new segments, so the list does not hold for it.
-    open_store(&copy).remove_deferred_segments(|_| true).unwrap();
+    open_store(&copy).remove_deferred_segments(&state).unwrap();
     assert_eq!(read_leaves(&open_store(&copy), &root).unwrap().len(), 40);
 
-    // A tag that is refused removes nothing, and the next collection need not copy again.
+    // A state without the tag removes nothing, and the next collection need not copy again.
     let segments = list_segments(&process);
-    store.remove_deferred_segments(|_| false).unwrap();
+    let state = state_file.replace(&state, StateContents::default()).unwrap();
+    store.remove_deferred_segments(&state).unwrap();
     assert_eq!(list_segments(&process), segments);
     assert!(store.should_collect_garbage().unwrap());
     assert_eq!(store.collect_garbage(&options).unwrap().copied_bytes, 0);
@@ -365,9 +370,43 @@ fn deferred_segments_stay_until_a_later_call_removes_them() {
     // A writer that relies on a dead chunk after the collection gets a copy of it.
     assert!(store.contains_chunk(&garbage).unwrap());
     store.sync().unwrap();
-    store.remove_deferred_segments(|tag| tag == b"tag").unwrap();
+    store.remove_deferred_segments(&state).unwrap();
     open_store(&process).get_chunk(&garbage).unwrap();
     assert!(!store.has_deferred_removal().unwrap() && !store.should_collect_garbage().unwrap());
     assert!(store.get_usage().unwrap().total_bytes < first.bytes_before / 2);
     assert_eq!(read_leaves(&open_store(&process), &root).unwrap().len(), 40);
+}
+
+#[test]
+fn deferred_segments_are_removed_only_for_a_successor_of_the_marked_state() {
+    for is_restored in [false, true] {
+        let process = SimulatedFileSystem::new(0);
+        let store = create_store(&process);
+        let [root, sibling_root] =
+            [0..40, 40..200].map(|it| put_tree(&store, create_leaves(it, 200_000)));
+        store.sync().unwrap();
+        // Both histories have the same generation.
+        let [state_file, sibling_file] = [("/state", root), ("/sibling", sibling_root)]
+            .map(|(path, root)| {
+                StateFile::create(process.to_shared(), Path::new(path), &[root], b"")
+            })
+            .map(Result::unwrap);
+        let options = GcOptions { deferral_owner: Some(&state_file), ..GcOptions::inline() };
+        let report = store.collect_garbage(&options).unwrap();
+
+        let file = if is_restored { &sibling_file } else { &state_file };
+        let mut state = file.read().unwrap();
+        for payload in [&[0; 200][..], b"second"] {
+            let new_state = file.replace(&state, StateContents::new(&state.references, payload));
+            let new_state = new_state.unwrap();
+            store.advance_collection_tag(&state, &new_state).unwrap();
+            state = new_state;
+        }
+        store.remove_deferred_segments(&state).unwrap();
+
+        let leaves = read_leaves(&open_store(&process), &state.references[0]).unwrap();
+        assert_eq!(leaves.len(), if is_restored { 160 } else { 40 });
+        let has_shrunk = store.get_usage().unwrap().total_bytes < report.bytes_before / 2;
+        assert_eq!(has_shrunk, !is_restored);
+    }
 }

@@ -86,7 +86,7 @@ impl DiskStore {
         // A collection that defers the removal has one batch, which is as large as the disk allows.
         let available = self.shared.file_system.get_free_bytes(self.directory());
         let batch_bytes =
-            options.deferral_tag.map_or(BATCH_BYTES, |_| available.unwrap_or(u64::MAX) / 2);
+            options.deferral_owner.map_or(BATCH_BYTES, |_| available.unwrap_or(u64::MAX) / 2);
         for (index, victim) in victims.iter().enumerate() {
             // The margin covers the new index and the error of the estimate.
             let required_bytes = victim.live_bytes + victim.live_bytes / 8;
@@ -98,7 +98,7 @@ impl DiskStore {
             }
             let copied_bytes: u64 = copied.iter().map(|victim| victim.live_bytes).sum();
             let is_last = index + 1 == victims.len();
-            if options.deferral_tag.is_some() {
+            if options.deferral_owner.is_some() {
                 if copied_bytes >= batch_bytes.max(1) && !is_last {
                     self.request_garbage_collection()?;
                     break;

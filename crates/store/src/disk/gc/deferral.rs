@@ -3,10 +3,15 @@
 //! The collector marks them as failed, so that no writer relies on their chunks again, and lists them in a
 //! file. They stay readable, so a program that copies the directory finds every chunk. The list holds only
 //! for the files that the collector has seen. Without it, the next collection finds those segments dead.
+//!
+//! The list also holds only for the state that the collector has marked, and for those that writers have
+//! derived from it since. The tag names the last of them: each writer that replaces the state of the tag
+//! moves the tag to the result. Any other state, such as a restored one, never gets it.
 
 use std::time::Duration;
 
 use anabranch_base::{HASH_LENGTH, compute_hash, decode, encode};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::mark::SegmentMarks;
@@ -16,17 +21,27 @@ use crate::disk::view::search_segments;
 use crate::disk::{DiskStore, StoreFingerprint};
 use crate::envelope::{self, Magic};
 use crate::error::ignore_not_found;
-use crate::{IoResultExt, LockMode, OpenMode, Result};
+use crate::{ChunkHash, IoResultExt, LockMode, OpenMode, Result, State, StateFile};
 
 const FILE_NAME: &str = "deferred-removal";
-/// Holds the tag from the start of a collection, until a writer refuses it.
 const TAG_FILE_NAME: &str = "collection-tag";
 const MAGIC: Magic = *b"ABdr";
+const TAG_MAGIC: Magic = *b"ABct";
+/// How often a collector tags a state that a writer replaces at the same time.
+const MAX_TAG_ATTEMPT_COUNT: usize = 16;
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Tag {
+    /// Distinguishes the collection from that of a tag in a backup.
+    nonce: u64,
+    /// The [`State::get_record_id`] of a state that needs no dead chunk of that collection.
+    record_id: (u64, u64),
+}
 
 #[derive(Serialize, Deserialize)]
 struct Deferral {
-    /// The value of [`GcOptions::deferral_tag`](super::GcOptions::deferral_tag).
-    tag: Vec<u8>,
+    /// The nonce of the collection's tag.
+    nonce: u64,
     /// The segments to remove.
     victims: Vec<String>,
     /// The segments that have received their live records.
@@ -41,54 +56,91 @@ impl DiskStore {
         Ok(self.get_optional_metadata(&self.directory().join(FILE_NAME))?.is_some())
     }
 
-    /// Removes the segments that the last collection has left, if `is_tag_valid` accepts its tag and no
-    /// program has changed their files since. Otherwise it makes another collection due. While a
-    /// collection is running, it removes no segment, but a refusal of that collection's tag is final.
-    pub fn remove_deferred_segments(&self, is_tag_valid: impl FnOnce(&[u8]) -> bool) -> Result<()> {
-        if self.is_collecting_garbage()? {
-            // Further writes could make a restored state look like a descendant before the list exists.
-            if self.read_tag()?.is_some_and(|tag| !is_tag_valid(&tag)) {
-                self.remove_file(&self.directory().join(TAG_FILE_NAME))?;
-            }
-            return Ok(());
-        }
+    /// Removes the segments that the last collection has left, if the saved `state` has its tag and no
+    /// program has changed their files since. Otherwise it makes another collection due. It does nothing
+    /// while a collection is running. The caller must exclude the writers of the state file.
+    pub fn remove_deferred_segments(&self, state: &State) -> Result<()> {
         if !self.has_deferred_removal()? {
             return Ok(());
         }
-        let (control, path) = (&self.shared.control, self.directory().join(FILE_NAME));
+        let control = &self.shared.control;
         let Some(_lock) = control.lock(COLLECTOR_LOCK, LockMode::Exclusive, Duration::ZERO)? else {
             return Ok(());
         };
-        let bytes = ignore_not_found(self.shared.file_system.read_file(&path));
-        let Some(bytes) = bytes.with_path("read", &path)? else { return Ok(()) };
-        let body = envelope::decode(MAGIC, &bytes, &path)?;
-        let deferral = body.and_then(|body| decode::<Deferral>(FILE_NAME, body).ok());
-        match deferral.filter(|deferral| is_tag_valid(&deferral.tag)) {
+        // Another collection may have dropped the list before the lock was taken.
+        if !self.has_deferred_removal()? {
+            return Ok(());
+        }
+        let deferral = self.read_record::<Deferral>(FILE_NAME, MAGIC)?;
+        let (tag, record_id) = (self.read_tag()?, state.get_record_id());
+        match deferral.filter(|deferral| tag == Some(Tag { nonce: deferral.nonce, record_id })) {
             Some(deferral) if self.has_same_files(&deferral)? => self.remove_victims(&deferral)?,
             _ => self.request_garbage_collection()?,
         }
         self.clear_deferral()
     }
 
-    /// Must precede the scan of the roots, under the collector's lock.
-    pub(super) fn write_tag(&self, tag: &[u8]) -> Result<()> {
-        let path = self.directory().join(TAG_FILE_NAME);
-        let file = self.shared.file_system.open(&path, OpenMode::OpenOrCreate);
-        file.and_then(|file| {
-            file.write_all_at(tag, 0).and_then(|()| file.set_length(tag.len() as u64))
-        })
-        .with_path("write", &path)
+    /// Moves the tag to `new_state` if `old_state` has it. The caller must have replaced one by the other
+    /// under a write guard, and must still exclude the other writers of the state file.
+    pub fn advance_collection_tag(&self, old_state: &State, new_state: &State) -> Result<()> {
+        // A collector writes its list before it releases its lock.
+        if !self.is_collecting_garbage()? && !self.has_deferred_removal()? {
+            return Ok(());
+        }
+        match self.read_tag()?.filter(|tag| tag.record_id == old_state.get_record_id()) {
+            Some(tag) => self.write_tag(&Tag { record_id: new_state.get_record_id(), ..tag }),
+            None => Ok(()),
+        }
     }
 
-    fn read_tag(&self) -> Result<Option<Vec<u8>>> {
-        let path = self.directory().join(TAG_FILE_NAME);
-        ignore_not_found(self.shared.file_system.read_file(&path)).with_path("read", &path)
+    /// Tags the state of `state_file`, adds its references to `roots`, and returns the tag's nonce.
+    /// It must follow the scan of the roots, under the collector's lock.
+    pub(super) fn tag_state(
+        &self,
+        state_file: &StateFile,
+        roots: &mut Vec<ChunkHash>,
+    ) -> Result<u64> {
+        let (nonce, mut state) = (self.shared.file_system.generate_nonce(), state_file.read()?);
+        for _ in 0..MAX_TAG_ATTEMPT_COUNT {
+            roots.extend(&state.references);
+            self.write_tag(&Tag { nonce, record_id: state.get_record_id() })?;
+            // A writer that has replaced the state meanwhile may have missed the tag.
+            if std::mem::replace(&mut state, state_file.read()?).has_same_record(&state) {
+                break;
+            }
+        }
+        Ok(nonce)
+    }
+
+    /// The file is not synced. A tag that is lost or torn only makes the list invalid.
+    fn write_tag(&self, tag: &Tag) -> Result<()> {
+        self.overwrite_file(TAG_FILE_NAME, &envelope::encode(TAG_MAGIC, &encode(tag)))
+    }
+
+    fn read_tag(&self) -> Result<Option<Tag>> {
+        self.read_record(TAG_FILE_NAME, TAG_MAGIC)
+    }
+
+    /// Writes in place, because a temporary file would vanish under a program that copies the directory.
+    fn overwrite_file(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let path = self.directory().join(name);
+        let file = self.shared.file_system.open(&path, OpenMode::OpenOrCreate);
+        file.and_then(|file| file.write_all_at(bytes, 0)).with_path("write", &path)
+    }
+
+    /// Returns `None` if the file is absent or not intact.
+    fn read_record<T: DeserializeOwned>(
+        &self,
+        name: &'static str,
+        magic: Magic,
+    ) -> Result<Option<T>> {
+        let path = self.directory().join(name);
+        let bytes = ignore_not_found(self.shared.file_system.read_file(&path));
+        let Some(bytes) = bytes.with_path("read", &path)? else { return Ok(None) };
+        Ok(envelope::decode(magic, &bytes, &path)?.and_then(|body| decode(name, body).ok()))
     }
 
     fn has_same_files(&self, deferral: &Deferral) -> Result<bool> {
-        if self.read_tag()?.as_ref() != Some(&deferral.tag) {
-            return Ok(false);
-        }
         for name in deferral.list_victims() {
             // A power loss can undo the mark, after which a writer may rely on a dead chunk.
             let segment = Segment::open(&*self.shared.file_system, &self.view.directory, name)?;
@@ -132,7 +184,7 @@ impl DiskStore {
     /// `fingerprint` before it was marked.
     pub(super) fn defer_removal(
         &self,
-        tag: &[u8],
+        nonce: u64,
         fingerprint: Option<StoreFingerprint>,
         marks: &[SegmentMarks],
         victims: &[&SegmentMarks],
@@ -141,8 +193,7 @@ impl DiskStore {
             return self.request_garbage_collection();
         }
         let (victim_names, outputs, files_hash) = Default::default();
-        let mut deferral =
-            Deferral { tag: tag.to_vec(), victims: victim_names, outputs, files_hash };
+        let mut deferral = Deferral { nonce, victims: victim_names, outputs, files_hash };
         for SegmentMarks { segment, total_bytes, .. } in victims {
             // Only a restore in place changes a sealed segment.
             if segment.is_replaced(&*self.shared.file_system)?
@@ -166,11 +217,7 @@ impl DiskStore {
         if !self.has_live_records_outside(marks, victims)? {
             return self.request_garbage_collection();
         }
-        // A temporary file would vanish under a program that copies the directory.
-        let path = self.directory().join(FILE_NAME);
-        let file = self.shared.file_system.open(&path, OpenMode::OpenOrCreate);
-        let bytes = envelope::encode(MAGIC, &encode(&deferral));
-        file.and_then(|file| file.write_all_at(&bytes, 0)).with_path("write", &path)
+        self.overwrite_file(FILE_NAME, &envelope::encode(MAGIC, &encode(&deferral)))
     }
 
     /// Returns whether the directory has all live records outside `victims`. A restore during the collection

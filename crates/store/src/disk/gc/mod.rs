@@ -24,7 +24,9 @@ use super::lease::{DEFAULT_LEASE_TIMEOUT, LeaseCollector};
 use super::segment::{Segment, SegmentState};
 use super::view::sum_segment_lengths;
 use super::{DiskStore, Usage};
-use crate::{BulkPriority, ChunkHash, ChunkStore, IoResultExt, Lock, LockMode, Result, StoreError};
+use crate::{
+    BulkPriority, ChunkHash, ChunkStore, IoResultExt, Lock, LockMode, Result, StateFile, StoreError,
+};
 
 /// The growth below which no collection is due, however small the store is.
 const MIN_GARBAGE_BYTES: u64 = 4 << 20;
@@ -68,9 +70,9 @@ pub struct GcOptions<'a> {
     pub writer_timeout: Duration,
     /// How long to wait for another collection to end.
     pub collector_timeout: Duration,
-    /// Leaves the removal of segments to [`DiskStore::remove_deferred_segments`], which receives this value.
+    /// Leaves the removal of segments to [`DiskStore::remove_deferred_segments`] by a writer of this state file.
     /// Until then, a program that copies or restores the directory finds every chunk.
-    pub deferral_tag: Option<&'a [u8]>,
+    pub deferral_owner: Option<&'a StateFile>,
     /// Is called after segments have been removed, so that the caller can drop its views of them.
     pub release_views: Option<&'a (dyn Fn() + Sync)>,
     /// How long to wait for other views to close the removed segments, so that none of them has to
@@ -94,7 +96,7 @@ impl Default for GcOptions<'_> {
             lease_timeout: DEFAULT_LEASE_TIMEOUT,
             writer_timeout: Duration::from_secs(120),
             collector_timeout: Duration::ZERO,
-            deferral_tag: None,
+            deferral_owner: None,
             release_views: None,
             reader_timeout: Duration::ZERO,
             max_bytes_per_second: None,
@@ -284,7 +286,6 @@ impl DiskStore {
         let fingerprint = self.read_fingerprint()?;
         if !options.dry_run {
             self.clear_deferral()?;
-            options.deferral_tag.map(|tag| self.write_tag(tag)).transpose()?;
         }
         let (mut condemned, mut locked) = (Vec::new(), Vec::new());
         for segment in self.view.refresh()?.iter() {
@@ -297,7 +298,9 @@ impl DiskStore {
         }
         let leases = LeaseCollector::new(self, options.lease_timeout)?;
         report.removed_pin_count = leases.remove_ended_leases(options.dry_run)?;
-        let roots = self.scan_roots(&leases, options)?;
+        let mut roots = self.scan_roots(&leases, options)?;
+        let owner = options.deferral_owner.filter(|_| !options.dry_run);
+        let nonce = owner.map(|owner| self.tag_state(owner, &mut roots.hashes)).transpose()?;
         condemned.retain(|name| name.sequence >= roots.end_sequence);
         let segments = self.view.refresh()?;
         let marks = mark::mark_reachable(&segments, &condemned, roots.hashes, options)?;
@@ -320,9 +323,9 @@ impl DiskStore {
             leases.sync_removals()?;
             let deferred =
                 self.compact_segments(&marks, &victims, options, &mut report, removed)?;
-            if let Some(tag) = options.deferral_tag.filter(|_| !deferred.is_empty()) {
+            if let Some(nonce) = nonce.filter(|_| !deferred.is_empty()) {
                 report.deferred_bytes = deferred.iter().map(|victim| victim.total_bytes).sum();
-                self.defer_removal(tag, fingerprint, &marks, &deferred)?;
+                self.defer_removal(nonce, fingerprint, &marks, &deferred)?;
             }
         }
         report.bytes_after = self.get_usage()?.total_bytes;

@@ -205,7 +205,14 @@ impl ApplierState {
         self.retry_transient(|| {
             let mut applied = self.lock_applied()?;
             let manifest = checkpoint.map(|checkpoint| &checkpoint.data.manifest);
-            self.context.application.restore_checkpoint(manifest)?;
+            let Context { application, forced_start, config, .. } = &*self.context;
+            // An earlier attempt may fail only because it waits for members that a forced recovery abandons.
+            let is_forced = forced_start.lock().is_some();
+            application.restore_checkpoint(manifest).inspect_err(|error| {
+                if let Some(start) = forced_start.lock().take_if(|_| is_forced) {
+                    start.report_failed_restore(&config.address, error);
+                }
+            })?;
             *applied = checkpoint.map_or_else(AppliedState::default, |checkpoint| AppliedState {
                 meta: checkpoint.meta.clone(),
                 next_proposal: checkpoint.data.next_proposal,

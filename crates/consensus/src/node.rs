@@ -226,6 +226,13 @@ impl Node {
         Status::collect(&self.context)
     }
 
+    /// Returns the members that a pending forced recovery does without. The application must restore its
+    /// checkpoint without them, because the recovery takes effect only afterwards.
+    pub fn list_abandoned_addresses(&self) -> Vec<String> {
+        let forced_start = self.context.forced_start.lock();
+        forced_start.as_ref().and_then(|it| it.get_abandoned_addresses()).unwrap_or_default()
+    }
+
     /// Returns the garbage collection roots, or `None` while the log is not open and they are
     /// unknown. They do not cover the current state or a checkpoint whose writer has not returned.
     pub fn get_retained_payloads(&self) -> Option<Retained> {

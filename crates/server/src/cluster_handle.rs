@@ -96,6 +96,15 @@ impl ClusterHandle {
         Ok(members.into_iter().map(create_member).collect())
     }
 
+    /// Returns the other members, apart from those whose loss an operator has just accepted.
+    pub fn list_repair_sources(&self) -> Result<Vec<Member>> {
+        let abandoned_addresses = self.get_node()?.list_abandoned_addresses();
+        let mut members = self.list_other_members()?;
+        members
+            .retain(|member| !abandoned_addresses.iter().any(|it| it == member.peer.get_address()));
+        Ok(members)
+    }
+
     /// Sends `request` to all other members. A reply is `None` if its member does not answer soon.
     pub async fn ask_members<T: DeserializeOwned>(
         &self,

@@ -18,17 +18,22 @@ use crate::config::Config;
 const VOLATILE_DIRECTORY: &str = "/dev/shm";
 
 pub(crate) fn get_witness_location(config: &Config) -> WitnessLocation {
+    // A copy of the node that listens on another port of the same host must not share the file.
+    let listen_port = config.listen_address.as_deref().map(get_port);
+    let other_port = listen_port.filter(|port| *port != get_port(&config.address));
+    let is_owner = |path: &Path| {
+        is_witness_owner(&OsFileSystem, path, &config.cluster_id, &config.data_directory)
+    };
     if let Some(path) = &config.witness_file {
-        return WitnessLocation::Persistent(path.clone());
+        // A node that has once used the path of its port keeps it, and so never trusts an outdated file.
+        let port_path = other_port
+            .map(|port| path.with_added_extension(port))
+            .filter(|port_path| is_owner(port_path) == Some(true) || is_owner(path) == Some(false));
+        return WitnessLocation::Persistent(port_path.unwrap_or_else(|| path.clone()));
     }
     let node = encode(&(&config.cluster_id, &config.address));
     let path = format_default_path(&node);
-    // A copy of the node that listens on another port of the same host must not share the file.
-    let other_port = config.listen_address.as_deref().map(get_port).filter(|port| {
-        *port != get_port(&config.address)
-            && !is_witness_owner(&OsFileSystem, &path, &config.cluster_id, &config.data_directory)
-    });
-    WitnessLocation::Volatile(match other_port {
+    WitnessLocation::Volatile(match other_port.filter(|_| is_owner(&path) != Some(true)) {
         Some(port) => format_default_path(&[node, encode(&port)].concat()),
         None => path,
     })
@@ -85,6 +90,29 @@ mod tests {
             ..config.clone()
         };
         assert_ne!(get_witness_location(&config), get_witness_location(&copy));
+    }
+
+    #[test]
+    fn configured_witness_is_avoided_only_by_another_directory_on_another_port() {
+        let cluster = crate::testing::TestCluster::start(1);
+        let config = Config::load(&cluster.get_report().nodes[0].config_file).unwrap();
+        let path = config.data_directory.with_file_name("configured.witness");
+        let node = Config {
+            witness_file: Some(path.clone()),
+            listen_address: Some("127.0.0.1:1".into()),
+            ..config.clone()
+        };
+        let copy =
+            Config { data_directory: config.data_directory.with_file_name("copy"), ..node.clone() };
+        assert_eq!(get_witness_location(&copy).get_path(), path);
+
+        std::fs::copy(get_witness_location(&config).get_path(), &path).unwrap();
+        assert_eq!(get_witness_location(&node).get_path(), path);
+        let copy_path = path.with_file_name("configured.witness.1");
+        assert_eq!(get_witness_location(&copy).get_path(), copy_path);
+
+        std::fs::rename(&path, &copy_path).unwrap();
+        assert_eq!(get_witness_location(&node).get_path(), copy_path);
     }
 
     #[test]

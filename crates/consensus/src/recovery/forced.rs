@@ -18,7 +18,7 @@ use crate::network::{Links, Request, TrafficClass};
 use crate::storage::Log;
 use crate::term::draw_next_generation_term;
 use crate::types::{Member, MemberRole, Membership, NodeId, StoredMembership};
-use crate::{Config, ConsensusError};
+use crate::{ApplicationError, Config, ConsensusError};
 
 /// The limit on the whole request. It includes restoring the application's checkpoint.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
@@ -99,16 +99,18 @@ pub(crate) async fn force_recovery(
     let leader_ids = (round.list_reports().chain(diverged_reports).chain([own]))
         .flat_map(|report| [report.leader_id, report.missing_entry.map(|entry| entry.leader_id)]);
     let greatest_term = leader_ids.flatten().map(|leader_id| leader_id.term).max().unwrap_or(0);
+    let addresses: BTreeSet<_> = own.membership.nodes().map(|(_, it)| &it.address).collect();
+    let is_unreachable =
+        |address: &&String| **address != round.own_address && !round.answers.contains_key(*address);
+    let unreachable_addresses: Vec<_> =
+        addresses.into_iter().filter(is_unreachable).cloned().collect();
     let (result, receiver) = oneshot::channel();
-    *context.forced_start.lock() = Some(ForcedStart { greatest_term, result });
+    let abandoned_addresses = unreachable_addresses.clone();
+    *context.forced_start.lock() = Some(ForcedStart { greatest_term, abandoned_addresses, result });
     context.report_missing_entry(&wait_for_log(context).await?, None);
     let last_index = receiver
         .await
         .map_err(|_| ConsensusError::unavailable("the node has resumed by itself meanwhile"))??;
-    let addresses: BTreeSet<_> = own.membership.nodes().map(|(_, it)| &it.address).collect();
-    let is_unreachable =
-        |address: &&String| **address != round.own_address && !round.answers.contains_key(*address);
-    let unreachable_addresses = addresses.into_iter().filter(is_unreachable).cloned().collect();
     Ok(RecoveryReport { leader_address: round.own_address, last_index, unreachable_addresses })
 }
 
@@ -143,11 +145,28 @@ fn create_no_log_error() -> ConsensusError {
 /// The part of a forced recovery that must run while openraft is stopped.
 pub(crate) struct ForcedStart {
     greatest_term: u64,
+    /// The members that did not answer.
+    abandoned_addresses: Vec<String>,
     /// Receives the index of the last entry that was kept.
     result: oneshot::Sender<Result<u64, ConsensusError>>,
 }
 
 impl ForcedStart {
+    /// Returns the members that the recovery does without, unless its caller has given up.
+    pub fn get_abandoned_addresses(&self) -> Option<Vec<String>> {
+        (!self.result.is_closed()).then(|| self.abandoned_addresses.clone())
+    }
+
+    /// Ends the request, because the node at `address` has failed to restore its checkpoint with `error`.
+    pub fn report_failed_restore(self, address: &str, error: &ApplicationError) {
+        let message = format!(
+            "{address} has the newest log, but cannot load its checkpoint ({error}); repair its data \
+             directory, or stop it and repeat the command to continue from an older log, or restore a \
+             backup to a new cluster"
+        );
+        let _ = self.result.send(Err(ConsensusError::InvalidArgument(message)));
+    }
+
     pub(super) async fn execute(self, context: &Context, log: &Log) -> Result<(), ConsensusError> {
         let position = log.get_position();
         // A request whose caller has given up must not take effect at some later restart.

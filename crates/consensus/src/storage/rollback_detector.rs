@@ -63,16 +63,17 @@ fn compute_owner_hashes(cluster_id: &str, data_directory: &Path) -> [Option<[u8;
     })
 }
 
-/// Returns whether the node of `cluster_id` in `data_directory` wrote the witness at `path`.
+/// Returns whether the node of `cluster_id` in `data_directory` wrote the witness at `path`, or `None`
+/// if there is no intact record that names its owner.
 pub fn is_witness_owner(
     file_system: &dyn FileSystem,
     path: &Path,
     cluster_id: &str,
     data_directory: &Path,
-) -> bool {
-    let file = file_system.open(path, OpenMode::Read).ok();
-    file.and_then(|file| WitnessRecord::read_from(&*file))
-        .is_some_and(|record| record.has_owner(compute_owner_hashes(cluster_id, data_directory)))
+) -> Option<bool> {
+    let file = file_system.open(path, OpenMode::Read).ok()?;
+    let record = WitnessRecord::read_from(&*file).filter(|record| record.owner_hash.is_some())?;
+    Some(record.has_owner(compute_owner_hashes(cluster_id, data_directory)))
 }
 
 impl Record for WitnessRecord {

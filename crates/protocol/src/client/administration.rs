@@ -19,6 +19,12 @@ impl RemoteClient {
         self.make_change(Change::CreateDatabase { database: self.get_database()?, id })
     }
 
+    /// Creates the URL's database again with `id` and an empty default branch, unless it exists. It fails
+    /// with `not_found` unless a forced recovery may have lost that database.
+    pub fn recover_database(&self, id: DatabaseId) -> Result<()> {
+        self.make_change(Change::RecoverDatabase { database: self.get_database()?, id })
+    }
+
     /// Deletes the URL's database with all of its history, if its ID is `id`.
     pub fn delete_database(&self, id: DatabaseId) -> Result<()> {
         self.make_change(Change::DeleteDatabase { database: self.get_database()?, id })

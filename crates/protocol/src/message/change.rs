@@ -80,6 +80,8 @@ pub enum Change {
     ForgetClones { database: String, inactive_for: std::time::Duration },
     /// Like `CreateBranch`, for the lost branch that had `id`. Its scripts may have run without a record.
     RecoverBranch { path: BranchPath, source: String, entry: EntryReference, id: super::BranchId },
+    /// Like `CreateDatabase`, for the one with `id` that a forced recovery has lost. Has an empty reply.
+    RecoverDatabase { database: String, id: DatabaseId },
 }
 
 impl Change {

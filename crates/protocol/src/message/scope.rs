@@ -117,6 +117,7 @@ impl Change {
             Self::DeleteDatabase { database, .. }
             | Self::SetFrozen { database, .. }
             | Self::RestoreDatabase { database, .. }
+            | Self::RecoverDatabase { database, .. }
             | Self::ForgetClones { database, .. } => Scope::AllBranches(database),
             Self::AddNode { .. }
             | Self::RemoveNode { .. }

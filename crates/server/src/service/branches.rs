@@ -40,8 +40,37 @@ impl BranchHandler {
             if let Some(existing) = round.state.find_database(&database)? {
                 return Ok(existing.id);
             }
-            check_limit("databases", round.state.databases.len() + 1, MAX_DATABASE_COUNT)?;
-            round.execute_command(Command::CreateDatabase { database, id }).map(|()| id)
+            add_database(round, database, id).map(|()| id)
+        };
+        attempt.submit_change(change).await
+    }
+
+    pub(super) async fn recover_database(
+        &self,
+        attempt: &FencedChange,
+        database: String,
+        id: DatabaseId,
+    ) -> Result<()> {
+        validate_database_name(&database)?;
+        let change = move |round: &mut Round| {
+            let state = &round.state;
+            if state.find_database(&database)?.is_some() {
+                return Ok(());
+            }
+            // Without a forced recovery, the database was deleted or awaits the restore of a backup.
+            if state.recovery_count == 0 {
+                return state.get_database(&database).map(drop);
+            }
+            let mut names = state.databases.keys().chain(state.suspended.keys());
+            if let Some(name) = names.find(|name| state.find_database_id(name) == Some(id)) {
+                let message = format!(
+                    "database {database:?} does not exist, and {name:?} has its ID; \
+                     change the URL with `anabranch remote set-url`"
+                );
+                return Err(ServerError::refuse(ErrorCode::NotFound, message));
+            }
+            add_database(round, database.clone(), id)?;
+            round.execute_command(Command::MarkResumption { database })
         };
         attempt.submit_change(change).await
     }
@@ -178,4 +207,9 @@ fn validate_branch_name(name: &str) -> Result<()> {
         "a branch name must be 1 to {MAX_BRANCH_NAME_LENGTH} bytes of letters, digits and punctuation"
     );
     Err(ServerError::refuse(ErrorCode::Usage, message))
+}
+
+fn add_database(round: &mut Round, database: String, id: DatabaseId) -> Result<()> {
+    check_limit("databases", round.state.databases.len() + 1, MAX_DATABASE_COUNT)?;
+    round.execute_command(Command::CreateDatabase { database, id })
 }

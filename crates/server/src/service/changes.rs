@@ -72,6 +72,9 @@ impl ClientService {
             C::RetireVersion { path, version, is_forced } => {
                 upgrades.retire_version(attempt, state, path, version, is_forced).await
             }
+            C::RecoverDatabase { database, id } => {
+                branches.recover_database(attempt, database, id).await
+            }
             C::DeleteDatabase { database, id } => {
                 branches.delete_database(attempt, database, id).await
             }

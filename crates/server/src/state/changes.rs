@@ -56,6 +56,7 @@ impl Subject {
                 Self::Database { name: hash(&path.database), branch: Some(hash(&path.branch)) }
             }
             Change::CreateDatabase { database, .. }
+            | Change::RecoverDatabase { database, .. }
             | Change::DeleteDatabase { database, .. }
             | Change::SetFrozen { database, .. }
             | Change::ForgetClones { database, .. }

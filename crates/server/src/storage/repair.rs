@@ -21,7 +21,7 @@ impl ChunkFetcher for Repairer {
     /// fewer answers the result is `unavailable`, because a later attempt may succeed.
     fn fetch_chunks(&self, hashes: &[ChunkHash]) -> Result<Vec<Chunk>, StoreError> {
         let Some(&first) = hashes.first() else { return Ok(Vec::new()) };
-        let members = self.cluster.list_other_members();
+        let members = self.cluster.list_repair_sources();
         let members = members.map_err(ServerError::into_store_error)?;
         let (request, mut answer_count) = (PeerRequest::GetLocalChunks(hashes.to_vec()), 0);
         for member in &members {

@@ -117,6 +117,7 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
             Change::RetireVersion { path: path(), version, is_forced: false },
         ),
         R::Change(Fence::default(), Change::CreateDatabase { database: database(), id }),
+        R::Change(Fence::default(), Change::RecoverDatabase { database: database(), id }),
         R::Change(Fence::default(), Change::DeleteDatabase { database: database(), id }),
         R::Change(Fence::default(), Change::SetFrozen { database: database(), is_frozen: false }),
         R::Change(

@@ -71,8 +71,14 @@ fn token_of_another_database_makes_only_the_requests_that_are_filtered() {
 #[test]
 fn restrictions_refuse_exactly_the_writes_beyond_them() {
     let cluster_changes = ["AddNode", "CreateToken", "ListTokens", "RemoveNode", "RevokeToken"];
-    let database_changes =
-        ["DeleteDatabase", "ForgetClones", "RestoreDatabase", "SetFrozen", "Sync"];
+    let database_changes = [
+        "DeleteDatabase",
+        "ForgetClones",
+        "RecoverDatabase",
+        "RestoreDatabase",
+        "SetFrozen",
+        "Sync",
+    ];
     let branch_changes = [
         "CancelUpgrade",
         "CreateBranch",

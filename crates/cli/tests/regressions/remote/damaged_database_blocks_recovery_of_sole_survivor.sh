@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # If the only surviving voter has lost a file with chunks of one database, `cluster recover` still resumes the other database.
-# Cause: the node takes the request only after it has restored its checkpoint, which it retries without end, because a chunk counts
-# as lost only if a quorum of the voters has answered.
 # CONTROL=1 keeps the file.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # After `cluster recover`, an admin's `push --recover --upgrade` delivers the pushes that only the lost voters held, also if the
 # database was created after the end of the surviving log.
-# Cause: a push creates a database only for a remote without a recorded database ID, and only with a new ID.
 # CONTROL=1 creates the database before node 3 stops.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine

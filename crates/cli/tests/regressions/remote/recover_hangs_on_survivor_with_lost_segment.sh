@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # `cluster recover` resumes the cluster, or fails with the reason, if the survivor with the newest log has lost a file of its store.
-# Cause: the request is forwarded to the greatest log. That node takes it only after it has restored its checkpoint, which it retries
-# without end, because a chunk counts as lost only if a quorum of the voters has answered.
 # CONTROL=1 keeps the files.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A node with a configured `witness_file` resumes after a restart while another voter is down, also after a copy of it ran on its
 # host as "Diverged nodes" step 4 describes.
-# Cause: only the default witness path depends on the copy's port. A configured absolute path is shared, and the copy overwrites it.
 # CONTROL=1 gives the copy a witness of its own, which the manual does not ask for.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine

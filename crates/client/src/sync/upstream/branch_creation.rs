@@ -15,7 +15,7 @@ use crate::sync::grafts::{
 };
 use crate::{Error, Result};
 
-/// Creates the branch of `remote`, and its database if that is new, for the local branch `head` that
+/// Creates the branch of `remote`, and its database if that is new or lost, for the local branch `head` that
 /// `state` describes. Returns the status of the new branch.
 pub(super) fn create_remote_branch(
     remote: &mut RemoteBranch,
@@ -25,8 +25,16 @@ pub(super) fn create_remote_branch(
     attachment: Attachment,
 ) -> Result<SyncReply> {
     let (client, name) = (remote.client.clone(), remote.get_name().to_owned());
-    if remote.database_id.is_none() && client.get_database_status().is_err() {
-        client.create_database()?;
+    match remote.database_id {
+        None if client.get_database_status().is_err() => drop(client.create_database()?),
+        Some(id)
+            if attachment == Attachment::Recover
+                && (client.get_database_status())
+                    .is_err_and(|error| error.get_code() == ErrorCode::NotFound) =>
+        {
+            client.recover_database(id)?;
+        }
+        _ => {}
     }
     if name == DEFAULT_BRANCH {
         return remote.request_status(stores);

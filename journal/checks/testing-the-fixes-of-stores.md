@@ -28,7 +28,7 @@ These leads were only read:
 | `pull_without_a_daemon_leaves_a_tail_only_to_a_compaction_that_it_starts` | Accepted on a shared store, where alone that state still arises. **The test for a clone's own store checked no rows**, and now does |
 | `crashes/costs.rs` | Accepted. Its limits are unchanged, and it leaves out only a check that the product does not run |
 | The two scripts for the warning of a wrong tail | Both originals pass. **Their replacements accepted any number of warnings**, and now require the exact one |
-| `unverified_tail_gives_wrong_rows` | The original still fails, and [its bug is open](../bugs/open/flipped-bit-in-tail.md). The test with an injected delta asserts the wrong read, so a fix would fail it. No test shows the root hash that `status` prints meanwhile |
+| `unverified_tail_gives_wrong_rows` | The original still failed, and [its bug was fixed later](../bugs/fixed/flipped-bit-in-tail.md). The test with an injected delta asserts the wrong read, so a fix would fail it. No test shows the root hash that `status` prints meanwhile |
 | `copy_after_pull_cannot_sync` | Accepted. It fails three of three runs before the fix, passes its control there, and passes three runs after it. The original passes too |
 
 The tests that [21c858c7 describes](restoring-weakened-checks.md) were read, and not run.

@@ -52,7 +52,10 @@ impl FetchDaemon {
     /// full disk are not errors, because a later call can succeed.
     pub fn poll_remote(&mut self, store: &MirrorStore) -> Result<()> {
         std::thread::sleep(self.next_batch_time.saturating_duration_since(Instant::now()));
-        match self.apply_next_entries(store) {
+        // No root hash checks these rows yet, so each batch reads its inputs through the store's checksums.
+        // A bit that flipped in a cache would reach every clone. See `journal/bugs/fixed/flipped-bit-in-tail.md`.
+        let history = store.history.with_nodes(&store.history.get_nodes().with_empty_cache());
+        match self.apply_next_entries(&MirrorStore { history, ..store.clone() }) {
             // The next call downloads the mirror again.
             Err(MirrorError::WrongRows(cause)) => {
                 store.report_warning(&Warning::WrongRows(cause));

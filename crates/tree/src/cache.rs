@@ -67,6 +67,11 @@ impl<T: CacheItem, const SHARD_COUNT: usize> Cache<T, SHARD_COUNT> {
         Self { shards, shard_capacity: capacity / SHARD_COUNT }
     }
 
+    /// Returns a cache of the same capacity.
+    pub fn create_empty(&self) -> Self {
+        Self::new(self.shard_capacity * SHARD_COUNT)
+    }
+
     fn get_shard(&self, hash: &ChunkHash) -> &RwLock<Shard<T>> {
         &self.shards[usize::from(hash.0[8]) % SHARD_COUNT]
     }

@@ -98,6 +98,13 @@ impl NodeStore {
         Self { fetcher, budget, ..Self::from_parts(chunks, self.cache.clone()) }
     }
 
+    /// Returns a handle with a new cache of the same size.
+    pub fn with_empty_cache(&self) -> Self {
+        let Caches { nodes, deltas } = &*self.cache;
+        let caches = Caches { nodes: nodes.create_empty(), deltas: deltas.create_empty() };
+        Self { cache: Arc::new(caches), ..self.clone() }
+    }
+
     /// Returns a handle whose operations fail with [`TreeError::Cancelled`] once they exceed `budget`.
     pub fn with_budget(&self, budget: &Arc<WorkBudget>) -> Self {
         Self { budget: Some(Arc::clone(budget)), ..self.clone() }

@@ -4,6 +4,7 @@ import itertools
 import random
 import threading
 import time
+from argparse import Namespace
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,13 @@ from history import UNKNOWN_OUTCOMES
 from machines import Host, Json, Recorder, run_shell
 from schema import ISSUE_COUNT, render_observation, summarize_observation
 
+# The default count and the description of each kind of agent.
+AGENT_KINDS = {
+    "sparse": (3, "lazy clones that skip half of their observations, and so miss their caches"),
+    "lazy": (2, "lazy clones that make every observation"),
+    "private": (1, "full clones with their own stores"),
+    "shared": (10, "full clones on the stores of their hosts"),
+}
 operation_ids = itertools.count(1)
 
 
@@ -19,15 +27,16 @@ class Agent:
     """Has its own token, author name and side for --on-conflict."""
 
     def __init__(
-        self, recorder: Recorder, host: Host, index: int, url: str, seed: int, is_lazy: bool
+        self, recorder: Recorder, host: Host, index: int, url: str, kind: str, options: Namespace
     ) -> None:
-        self.recorder, self.host, self.url, self.is_lazy = recorder, host, url, is_lazy
-        self.name, self.shares_store = f"agent{index}", index % 4 != 3
-        self.random = random.Random(seed * 1000 + index)
+        """`kind` is a key of AGENT_KINDS, and `options` are those of the run."""
+        self.recorder, self.host, self.url, self.kind = recorder, host, url, kind
+        self.name, self.is_lazy = f"agent{index}", kind in ("lazy", "sparse")
+        self.late_weight, self.totals_version = options.late_weight, options.totals_version
+        self.random = random.Random(options.seed * 1000 + index)
         self.side = self.random.choice(["ours", "theirs"])
         self.version = 1
         self.is_finishing = False
-        self.late_weight = 1.0
         self.upgrade_time: float | None = None
         self.revertible_commits: list[tuple[int, str]] = []
         self.environment = {"HOME": host.home, "ANABRANCH_AUTHOR": self.name}
@@ -36,10 +45,12 @@ class Agent:
         token = self.create_token("write", "--author", self.name, *restriction)
         self.environment["ANABRANCH_TOKEN"] = token
         assert self.create_clone(self.directory) == "ok"
-        recorder.record_event("agent", agent=self.name, side=self.side, url=url, is_lazy=is_lazy)
+        recorder.record_event(
+            "agent", agent=self.name, side=self.side, url=url, is_lazy=self.is_lazy
+        )
 
     def create_clone(self, directory: str, *extra_options: str, kill_rate: float = 0.0) -> str:
-        options = ["--lazy"] if self.is_lazy else ["--store", self.host.store] * self.shares_store
+        options = ["--lazy"] * self.is_lazy + ["--store", self.host.store] * (self.kind == "shared")
         options += self.random.choice([[], ["--ephemeral"]])
         arguments = ("clone", self.url, directory, *options, *extra_options)
         return self.run_command(*arguments, kill_rate=kill_rate, directory=".")[0]
@@ -82,11 +93,11 @@ class Agent:
 
     def observe_rows(self, current_as_of: float | None = None) -> None:
         """The rows must include every push that was acknowledged before `current_as_of`."""
-        # An observation reads all rows, so a lazy clone that made each one would rarely miss its cache.
-        if self.is_lazy and not self.is_finishing and self.random.random() < 0.5:
+        # An observation reads all rows, so a lazy clone that makes each one rarely misses its cache.
+        if self.kind == "sparse" and not self.is_finishing and self.random.random() < 0.5:
             return
         begin = self.recorder.get_time()
-        query = render_observation(self.version)
+        query = render_observation(self.version, self.version >= self.totals_version)
         code, output = self.run_command("sql", query, "--schema-version", str(self.version))
         if code == "schema_version" and self.refresh_version():
             self.observe_rows(current_as_of)
@@ -159,7 +170,8 @@ class Agent:
             statements.append(
                 f"UPDATE issues SET comment_count = comment_count + 1 WHERE number = {issue}"
             )
-        statements += ["UPDATE totals SET n = n + 1 WHERE id = 1"] if self.version >= 5 else []
+        if self.version >= self.totals_version:
+            statements.append("UPDATE totals SET n = n + 1 WHERE id = 1")
         for table, row in (("ledger", ledger), ("events", event)):
             statements.append(
                 f"INSERT INTO {table} ({', '.join(row)}) VALUES ({', '.join(map(str, row.values()))})"

@@ -27,9 +27,7 @@ def get_outcome(command: Json) -> str:
         "--sync" in command["arguments"] and re.search(r"\b[Cc]ommit(ted)? [0-9a-f]{8}", message)
     ):
         return "applied"
-    may_have_applied = code in ("unavailable", "not_cached") and re.search(
-        "may have|in doubt", message
-    )
+    may_have_applied = code == "unavailable" and re.search("may have|in doubt", message)
     return "unknown" if code in UNKNOWN_OUTCOMES or may_have_applied else "refused"
 
 

@@ -98,11 +98,17 @@ class Recorder:
         thread.start()
         return thread
 
-    def run_as_admin(self, directory: str, *arguments: str) -> Json:
-        """Repeats the command while the remote is unavailable. It must then succeed."""
-        for _ in range(30):
-            # An injected fault of the clones must reach only the agents, whose failures are recorded.
-            environment = {"ANABRANCH_DAEMON": "off", "ANABRANCH_INJECTED_FAULT": ""}
+    def run_as_admin(
+        self, directory: str, *arguments: str, home: str = "", attempt_count: int = 30
+    ) -> Json:
+        """Repeats the command while the remote is unavailable. It must then succeed.
+
+        It uses a fetch daemon only with the `home` of a host, which can then end that process.
+        """
+        environment = {"HOME": home} if home else {"ANABRANCH_DAEMON": "off"}
+        # An injected fault of the clones must reach only the agents, whose failures are recorded.
+        environment["ANABRANCH_INJECTED_FAULT"] = ""
+        for _ in range(attempt_count):
             code, output = self.run_command("-C", directory, *arguments, environment=environment)
             if code != "unavailable":
                 break

@@ -8,14 +8,16 @@ import signal
 import sys
 import threading
 import time
+from collections import Counter
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from check_record import check_run
-from clone_agents import Agent
+from clone_agents import AGENT_KINDS, Agent
 from cluster import PRIVILEGED_NODE_FAULTS, UNPRIVILEGED_NODE_FAULTS, Cluster
 from machines import Host, Json, Recorder, enter_directory, run_shell, send_signal, wait_until
-from schema import FINAL_QUERIES, MIGRATIONS, SEED_ROWS
+from schema import FINAL_QUERIES, MIGRATIONS, SEED_ROWS, render_migration
 from watchers import FollowingServer, Watcher
 
 UNPRIVILEGED_HOST_FAULTS = [
@@ -37,6 +39,7 @@ class Run:
         self.recorder.record_event("options", node_limits=options.node_limit)
         is_privileged = not options.unprivileged
         self.hosts = [Host(f"host{index}", is_privileged) for index in range(options.hosts)]
+        self.admin_host = Host("admin", has_image=False)
         self.cluster = Cluster(options.node_limit, is_privileged)
         self.is_over = threading.Event()
         self.urls = [f"{self.cluster.url}/{name}" for name in ("first", "second")]
@@ -49,18 +52,17 @@ class Run:
         Path("migrations").mkdir()
         self.write_migration(1)
         for index, url in enumerate(self.urls):
-            self.recorder.run_command("init", f"admin{index}")
+            self.recorder.run_as_admin(".", "init", f"admin{index}")
             self.run_as_admin(index, "migrate", "--from", "migrations")
             self.run_as_admin(index, "sql", SEED_ROWS, "--commit", f"seed {index}")
             self.run_as_admin(index, "remote", "add", "origin", url)
             self.run_as_admin(index, "push")
-        for index in range(self.options.agents):
+        counts = {kind: getattr(self.options, f"{kind}_clones") for kind in AGENT_KINDS}
+        for index, kind in enumerate(Counter(counts).elements()):
             host, url = self.hosts[index % len(self.hosts)], self.urls[index % 5 == 4]
-            is_lazy = index < self.options.lazy_clones
-            self.agents.append(Agent(self.recorder, host, index, url, self.options.seed, is_lazy))
-            self.agents[-1].late_weight = self.options.late_weight
+            self.agents.append(Agent(self.recorder, host, index, url, kind, self.options))
         for index in range(3):
-            is_lazy = index == 1 and self.options.lazy_clones > 0
+            is_lazy = index == 1 and any(agent.is_lazy for agent in self.agents)
             url = self.urls[index == 2]
             self.watchers.append(Watcher(self.recorder, f"watcher{index}", url, is_lazy))
         for index in range(self.options.servers):
@@ -70,10 +72,11 @@ class Run:
             )
 
     def write_migration(self, version: int, text: str = "") -> None:
-        Path(f"migrations/{version:04}_step.sql").write_text(text or MIGRATIONS[version - 1])
+        text = text or render_migration(version, self.options.totals_version)
+        Path(f"migrations/{version:04}_step.sql").write_text(text)
 
     def run_as_admin(self, index: int, *arguments: str) -> Json:
-        return self.recorder.run_as_admin(f"admin{index}", *arguments)
+        return self.recorder.run_as_admin(f"admin{index}", *arguments, home=self.admin_host.home)
 
     def run_rollouts(self) -> None:
         generator = random.Random(self.options.seed)
@@ -175,11 +178,12 @@ class Run:
             agent.run_step()
 
     def record_final_rows(self, clone: str, url: str) -> None:
-        self.recorder.run_as_admin(".", "clone", url, clone)
+        run_once = partial(self.recorder.run_as_admin, home=self.admin_host.home, attempt_count=1)
+        run_once(".", "clone", url, clone)
         agents = [agent for agent in self.agents if agent.url == url]
         outputs = [agent.run_command("verify")[1] for agent in agents]
-        outputs.append(self.recorder.run_as_admin(clone, "verify"))
-        commits = self.recorder.run_as_admin(clone, "log")["commits"]
+        outputs.append(run_once(clone, "verify"))
+        commits = run_once(clone, "log")["commits"]
         commit_ids = {commit["id"] for commit in commits}
         watchers = [watcher for watcher in self.watchers if watcher.url == url]
         with suppress(TimeoutError):  # The checker lists what a watcher lacks.
@@ -188,7 +192,7 @@ class Run:
             "final",
             url=url,
             tables={
-                table: self.recorder.run_as_admin(clone, "sql", query)["rows"]
+                table: run_once(clone, "sql", query)["rows"]
                 for table, query in FINAL_QUERIES.items()
             },
             commits=commits,
@@ -241,7 +245,7 @@ class Run:
             watcher.stop_watching()
         for server in self.servers:
             server.stop_serving()
-        for host in self.hosts:
+        for host in (*self.hosts, self.admin_host):
             host.kill_processes()
         self.cluster.kill_nodes()
 
@@ -252,8 +256,15 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=100)
     parser.add_argument("--hosts", type=int, default=2)
-    parser.add_argument("--agents", type=int, default=10)
-    parser.add_argument("--lazy-clones", type=int, default=5, help="how many agents are lazy")
+    for kind, (count, description) in AGENT_KINDS.items():
+        parser.add_argument(f"--{kind}-clones", type=int, default=count, help=description)
+    parser.add_argument(
+        "--totals-version",
+        type=int,
+        default=3,
+        choices=range(2, len(MIGRATIONS) + 1),
+        help="the version whose migration counts all events, and is computed again for each late commit",
+    )
     parser.add_argument(
         "--pause", type=float, default=0.15, help="mean pause between an agent's steps, in seconds"
     )

@@ -24,11 +24,12 @@ MIGRATIONS = [
     ALTER TABLE issues ADD COLUMN comment_count INTEGER NOT NULL DEFAULT 0 MERGE SUM;
     UPDATE issues SET comment_count = (SELECT count(*) FROM comments WHERE issue_id = issues.id);""",
     "ALTER TABLE events ADD COLUMN successor INTEGER; UPDATE events SET successor = operation + 1;",
-    # Unlike the others, this one is computed again for each late commit.
-    """ALTER TABLE cells ADD COLUMN note TEXT; CREATE INDEX events_by_time ON events (created_at);
-    CREATE TABLE totals (id INTEGER PRIMARY KEY, n INTEGER NOT NULL DEFAULT 0 MERGE SUM);
-    INSERT INTO totals SELECT 1, count(*) FROM events;""",
+    "ALTER TABLE cells ADD COLUMN note TEXT; CREATE INDEX events_by_time ON events (created_at);",
 ]
+# Unlike the others, the migration that has these statements is computed again for each late commit.
+CREATE_TOTALS = """
+    CREATE TABLE totals (id INTEGER PRIMARY KEY, n INTEGER NOT NULL DEFAULT 0 MERGE SUM);
+    INSERT INTO totals SELECT 1, count(*) FROM events;"""
 SEED_ROWS = f"""INSERT INTO tickets VALUES (1, 0);
     WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 20)
     INSERT INTO counters (id) SELECT i FROM s;
@@ -49,7 +50,11 @@ FINAL_QUERIES = {
 }
 
 
-def render_observation(version: int) -> str:
+def render_migration(version: int, totals_version: int) -> str:
+    return MIGRATIONS[version - 1] + CREATE_TOTALS * (version == totals_version)
+
+
+def render_observation(version: int, has_totals: bool = False) -> str:
     """Each column whose name ends with `_error` must be 0, and not NULL."""
     doubled = "(SELECT count(*) FROM ledger WHERE doubled IS NOT delta * 2)"
     comment_count = "(SELECT count(*) FROM issues WHERE comment_count != views)"
@@ -70,7 +75,7 @@ def render_observation(version: int) -> str:
     (SELECT coalesce(sum(comments.id * number), 0) FROM comments JOIN issues ON issues.id = issue_id)
         - (SELECT coalesce(sum(id * issue), 0) FROM ledger) AS comment_error,
     (SELECT value FROM tickets) - (SELECT count(ticket) FROM ledger) AS ticket_error,
-    {doubled if version >= 3 else 0} AS doubled_error, {total if version >= 5 else 0} AS total_error,
+    {doubled if version >= 3 else 0} AS doubled_error, {total if has_totals else 0} AS total_error,
     {comment_count if version >= 3 else 0} AS comment_count_error,
     {successor if version >= 4 else 0} AS successor_error"""
 

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from check_clones import is_sync
 from check_record import list_violations
 from history import History, Json, read_events
 
@@ -59,6 +60,32 @@ def report_late_writes(history: History, action: str) -> None:
                 read["operations"].remove(write["operation"])
 
 
+def report_late_write(history: History, action: str) -> None:
+    """Makes the outcome of one write unknown, and hides it from one read."""
+    write, read = next(
+        (write, read)
+        for write in list_writes(history, action)
+        if (read := find_deciding_read(history, write))
+    )
+    write.update(code="killed", output={})
+    read["operations"].remove(write["operation"])
+
+
+def find_deciding_read(history: History, write: Json) -> Json | None:
+    """Returns the first read that must show `write` if it ever takes effect."""
+    if write["action"] != "script":
+        return history.find_observation(write, write["time"])
+    commands = history.commands_by_agent[write["agent"]]
+    syncs = (it for it in commands if it["time"] > write["time"] and it["code"] == "ok")
+    return history.find_observation(write, next(filter(is_sync, syncs))["time"])
+
+
+def remove_observed_operation(history: History) -> None:
+    """Removes the oldest operation from the last pull's read."""
+    operations = get_last_pull(history)["operations"]
+    operations.remove(min(set(operations) - history.undone.keys()))
+
+
 def hide_script_result(history: History) -> None:
     write = list_writes(history, "script")[0]
     write.update(code="killed", output={})
@@ -103,14 +130,22 @@ Corruption = Callable[[History], object]
 CORRUPTIONS: list[tuple[str, Corruption]] = [
     ("invariant", lambda it: get_last_pull(it).update(errors={"counter_error": 1})),
     ("durable clone", lambda it: get_last_pull(it).update(operations=[])),
+    ("durable clone", remove_observed_operation),
+    ("current pull", remove_observed_operation),
     ("current pull", lambda it: get_last_pull(it).update(operations=[])),
     ("version", lambda it: get_last_pull(it).update(version=1)),
     ("old push", lambda it: [read.update(version=1) for read in it.observations]),
     ("no loss", remove_final_row),
     ("no effect", lambda it: get_first_commit(it).update(code="disk_full", output={})),
+    (
+        "no effect",
+        lambda it: get_first_commit(it).update(code="not_cached", output={}, stderr="may have"),
+    ),
+    ("late effect", partial(report_late_write, action="commit")),
     ("late effect", partial(report_late_writes, action="commit")),
     ("claim", swap_tickets),
     ("script result", lambda it: list_writes(it, "script")[0]["output"].update(rows=[])),
+    ("settlement: operation", partial(report_late_write, action="script")),
     ("settlement: operation", partial(report_late_writes, action="script")),
     ("settlement: no command", hide_script_result),
     ("applied once", lambda it: it.final["commits"].append(it.final["commits"][0])),

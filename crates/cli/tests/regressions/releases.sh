@@ -5,9 +5,9 @@ release_directory=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}/../..")
 current_binary=$binary
 
 # for_each_release FUNCTION: runs FUNCTION for all releases at once, each in its own directory and with $released_binary as $binary.
-# It prints their output and exits at the first one that has failed.
+# $release is its commit. It prints their output and exits at the first one that has failed.
 for_each_release() {
-  local release exit_status=0 releases=(d29060c f550863 96a49a3)
+  local release exit_status=0 releases=(d29060c f550863 96a49a3 7ea545e6)
   local -A process_ids
   for release in "${releases[@]}"; do
     [ -x "$release_directory/$release/anabranch" ] || { echo "requires $release_directory/$release/anabranch"; exit 77; }

@@ -1,13 +1,15 @@
 #!/usr/bin/env bash
 # An earlier release refuses the clones, the node and the backup that this one has written, and damages none. Its fetch daemon keeps
 # running through the upgrade, and it still commits and collects garbage in an unconverted clone of the same store.
+# The build 7ea545e6 has this protocol version, so its daemon and its clones go on working, and it may restore the whole backup.
 . "$(dirname "$0")/../releases.sh"
 require_idle_machine
 
 get_released_outcome() { binary=$released_binary get_outcome "$@"; }
 
 check_release() {
-  local clone command root_hashes
+  local clone command root_hashes has_same_protocol=
+  [ $release != 7ea545e6 ] || has_same_protocol=1
   initialize_cluster 1
   start_cluster
   create_pending_work
@@ -22,8 +24,10 @@ check_release() {
   start_cluster
   assert_pending_work_finishes
   kill -CONT $daemon_process_id
-  wait $daemon_process_id
-  assert_one_of "$?: $(grep -c 'uses protocol version' daemon.log)" "1: 1"
+  if [ -z "$has_same_protocol" ]; then
+    wait $daemon_process_id
+    assert_one_of "$?: $(grep -c 'uses protocol version' daemon.log)" "1: 1"
+  fi
 
   run_command . clone "$cluster_url/a" created --store store
   push_sql a "INSERT INTO issues (id) VALUES (3)"
@@ -36,7 +40,14 @@ check_release() {
     done
   done
   assert_one_of "$(get_released_outcome unconverted sql "INSERT INTO issues (id) VALUES (4)" --commit edit)" ok
-  assert_one_of "$(get_released_outcome unconverted sync)" unsupported_format
+  if [ -z "$has_same_protocol" ]; then
+    assert_one_of "$(get_released_outcome unconverted sync)" unsupported_format
+  else
+    assert_one_of "$(binary=$released_binary deliver_commits unconverted): $(query_remote "SELECT id FROM issues")" "ok: 1;2;3;4"
+    assert_one_of "running: $(jobs -pr | grep -cx $daemon_process_id)" "running: 1"
+    kill -TERM $daemon_process_id
+    wait $daemon_process_id
+  fi
   assert_one_of "$(get_released_outcome unconverted gc)" ok unsupported_format
   run_command edited daemon stop
 
@@ -52,7 +63,13 @@ check_release() {
   binary=$released_binary
   initialize_cluster 1
   start_cluster
-  assert_one_of "$(get_outcome . restore backup "$cluster_url/a")" unsupported_format refused
-  assert_one_of "$(binary=$current_binary get_outcome a sync)" unsupported_format
+  local outcome=$(get_outcome . restore backup "$cluster_url/a")
+  if [[ -n $has_same_protocol && $outcome = ok ]]; then
+    run_command . clone "$cluster_url/a" restored
+    assert_one_of "$(get_root_hash restored)" "$(binary=$current_binary get_root_hash created)"
+    return
+  fi
+  assert_one_of "$outcome" unsupported_format refused
+  [ -n "$has_same_protocol" ] || assert_one_of "$(binary=$current_binary get_outcome a sync)" unsupported_format
 }
 for_each_release check_release

@@ -245,3 +245,88 @@ fn reverted_write_stays_reverted_when_the_uncommitted_edit_that_beat_it_is_rever
         ));
     }
 }
+
+#[test]
+fn revert_of_an_uncommitted_winner_gives_the_rows_of_its_parent() {
+    for (theirs, ours, users, owners) in [
+        (
+            "UPDATE users SET name = 'eva' WHERE id = 3",
+            "UPDATE users SET name = 'evi' WHERE id = 3",
+            "1|ann, 2|bob, 3|eva",
+            "one|eva",
+        ),
+        (
+            "DELETE FROM users WHERE id = 3",
+            "UPDATE users SET name = 'evi' WHERE id = 3",
+            "1|ann, 2|bob",
+            "",
+        ),
+        (
+            "UPDATE users SET name = 'eva' WHERE id = 3",
+            "DELETE FROM users WHERE id = 3",
+            "1|ann, 2|bob, 3|eva",
+            "one|eva",
+        ),
+        (
+            "UPDATE users SET id = 4 WHERE id = 3",
+            "UPDATE users SET name = 'evi' WHERE id = 3",
+            "1|ann, 2|bob, 4|eve",
+            "one|eve",
+        ),
+        (
+            "INSERT INTO users (id, name) VALUES (4, 'dan')",
+            "INSERT INTO users (id, name) VALUES (4, 'kim')",
+            "1|ann, 2|bob, 3|eve, 4|dan",
+            "one|eve",
+        ),
+    ] {
+        let parent_rows =
+            format!("fresh USERS => {users}\nfresh OWNERS => {owners}").replace(" => \n", "\n");
+        let parent_rows = parent_rows.trim_end_matches(" => ");
+        run_script(&format!(
+            "a push {theirs}
+             b edit {ours}
+             b pull ours
+             b commit
+             b revert HEAD
+             b sync
+             {parent_rows}
+             b revert HEAD
+             b revert HEAD
+             b sync
+             {parent_rows}"
+        ));
+    }
+}
+
+#[test]
+fn revert_of_an_uncommitted_winner_restores_the_last_of_several_pulled_writes() {
+    run_script(
+        "a push UPDATE users SET name = 'first' WHERE id = 1
+         b edit UPDATE users SET name = 'ours' WHERE id = 1
+         b pull ours
+         c sync
+         c push UPDATE users SET name = 'second' WHERE id = 1
+         b pull ours
+         b commit
+         b revert HEAD
+         b sync
+         fresh USERS => 1|second, 2|bob, 3|eve",
+    );
+}
+
+#[test]
+fn revert_of_an_uncommitted_winner_discards_a_reverted_write_again() {
+    run_script(
+        "a push UPDATE users SET name = 'anna' WHERE id = 1
+         b sync
+         a revert HEAD
+         a sync
+         b edit UPDATE users SET name = 'anne' WHERE id = 1
+         b pull ours
+         b commit
+         b revert HEAD
+         b sync
+         fresh USERS => 1|ann, 2|bob, 3|eve",
+    );
+}

@@ -5,10 +5,14 @@
 //! the result finds the writes of other keys and versions that depend on the commit.
 //!
 //! A choice restores only the end of a long series of updates. A revert restores the earlier one that it uncovers.
+//!
+//! A choice for uncommitted changes is a part of their commit, and the commit's parents have the losing writes in
+//! effect. The revert therefore inverts that choice too, except where another commit has made the same decision.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use anabranch_table::{Key, RowChange, RowId, SchemaVersion, TableSchema};
+use anabranch_table::{ColumnId, Key, RowChange, RowId, SchemaVersion, TableSchema};
 use anabranch_tree::{Edit, persist_trees};
 
 use super::WriteReport;
@@ -18,10 +22,11 @@ use super::restore::{
 use crate::changeset::{edit_rows, read_row};
 use crate::history::get_table;
 use crate::merge::{DecodedWrite, TargetHistory, WriteReader, visit_entries};
+use crate::operation::is_automatic_operation;
 use crate::stamp::Stamp;
 use crate::timeline::TimelineReader;
 use crate::{
-    Amendment, AmendmentKind, Branch, BulkWrite, Changeset, Commit, CommitId, Conflict,
+    Amendment, AmendmentKind, Branch, BulkWrite, Changeset, Commit, CommitId, CommitKind, Conflict,
     ConflictKind, History, Result, RowDelta, RowWrite, TableWrites, Timeline, WriteId, WriteKind,
     WriteTarget,
 };
@@ -44,8 +49,8 @@ impl Commit {
 
 impl History {
     /// Returns the amendments with which a commit that descends from all of `branch` undoes `parts`:
-    /// users' commits, each after its stashed changes. The report has only [`WriteReport::skipped`],
-    /// because the amendments name the other writes.
+    /// users' commits, each after its stashed changes. The report has the skipped writes, and those
+    /// that change because a choice for the stashed changes is undone.
     pub fn create_revert(
         &self,
         branch: &Branch,
@@ -56,33 +61,52 @@ impl History {
             let message = "it resolves a conflict, which would return".to_owned();
             return Ok(Err(create_conflict(commit.schema_version, None, message)));
         }
-        // A pull can have resolved a conflict of the stashed changes. That resolution stays.
-        let parts =
-            Vec::from_iter(parts.iter().filter(|it| !it.has_confirmation() && !it.moves_rows()));
+        let (choices, edits): (Vec<_>, Vec<_>) =
+            parts.iter().partition(|it| it.has_confirmation() || it.moves_rows());
         let reader = TimelineReader::new(self, branch, timeline);
         let mut reverter = Reverter {
             writes: WriteReader { history: self, branch, reader: &reader },
-            part_ids: parts.iter().map(|part| part.id()).collect(),
+            part_ids: edits.iter().map(|part| part.id()).collect(),
+            choices: choices.iter().map(|&part| (part.id(), part)).collect(),
+            inverted: HashSet::new(),
+            stashed_positions: HashMap::new(),
             copies: Vec::new(),
             restores: BTreeMap::new(),
             skipped: Vec::new(),
             conflict: None,
         };
-        let mut amendments = Vec::new();
-        for part in parts {
-            let Some(stamp) = reader.find_commit_near(&part.id(), u64::MAX)? else { continue };
-            for mut amendment in invert_commit(part) {
-                if part.id() == amendment.target || !reverter.part_ids.contains(&amendment.target) {
-                    reverter.remove_ineffective_writes(&stamp, &mut amendment)?;
-                    amendments.extend((!amendment.writes.tables.is_empty()).then_some(amendment));
-                }
+        let mut amendments = reverter.invert_parts(&edits)?;
+        reverter.part_ids.extend(reverter.choices.keys());
+        let undone = reverter.invert_parts(&choices)?;
+        let Reverter { copies, restores, skipped, conflict, .. } = reverter;
+        if let Some(conflict) = conflict {
+            return Ok(Err(conflict));
+        }
+        let mut report = WriteReport { skipped, ..WriteReport::default() };
+        for amendment in &undone {
+            self.add_amended_writes(branch, amendment, &mut report)?;
+        }
+        amendments.extend(undone.into_iter().chain(copies).chain(list_amendments(&restores)));
+        Ok(Ok((amendments, report)))
+    }
+
+    /// Lists the writes of `amendment` in `report`.
+    fn add_amended_writes(
+        &self,
+        branch: &Branch,
+        Amendment { target: commit, kind, writes }: &Amendment,
+        WriteReport { discarded, kept, .. }: &mut WriteReport,
+    ) -> Result<()> {
+        let (version, ids) =
+            (writes.version, if *kind == AmendmentKind::Retract { discarded } else { kept });
+        let schema = self.get_schema(branch, version)?;
+        for (table, writes) in &writes.tables {
+            for write in writes.list_writes(self.get_nodes(), get_table(&schema, *table)?) {
+                let targets = write?.list_targets(version, *table);
+                ids.extend(targets.map(|target| WriteId { commit: *commit, target }));
             }
         }
-        let Reverter { copies, restores, skipped, conflict, .. } = reverter;
-        amendments.extend(copies);
-        amendments.extend(list_amendments(&restores));
-        let report = WriteReport { skipped, ..WriteReport::default() };
-        Ok(conflict.map_or(Ok((amendments, report)), Err))
+        Ok(())
     }
 }
 
@@ -133,7 +157,14 @@ fn create_conflict(version: SchemaVersion, row: Option<RowId>, message: String) 
 
 struct Reverter<'a> {
     writes: WriteReader<'a>,
+    /// The parts that have been inverted so far, or are being inverted.
     part_ids: HashSet<CommitId>,
+    /// The parts in which a pull has chosen a side for the stashed changes, or has moved their rows.
+    choices: HashMap<CommitId, &'a Commit>,
+    /// The writes of other commits that the revert amends, if there are `choices`. Several parts can name one.
+    inverted: HashSet<WriteId>,
+    /// Whether the commit at each visited position is a part of a user's commit.
+    stashed_positions: HashMap<u64, bool>,
     /// The retractions of the copies of inserts that have moved to other content keys.
     copies: Vec<Amendment>,
     /// The updates that the reverted ones had superseded, and that no choice has restored with them.
@@ -164,6 +195,77 @@ impl RevertedWrites<'_> {
 }
 
 impl Reverter<'_> {
+    /// Returns the amendments that undo what is in effect of `parts`.
+    fn invert_parts(&mut self, parts: &[&Commit]) -> Result<Vec<Amendment>> {
+        let mut amendments = Vec::new();
+        for part in parts {
+            let id = part.id();
+            let Some(stamp) = self.writes.reader.find_commit_near(&id, u64::MAX)? else { continue };
+            for mut amendment in invert_commit(part) {
+                // The only writes of a choice are copies, which are retracted in place of their inserts.
+                let is_edit = amendment.target == id && !self.choices.contains_key(&id);
+                if is_edit || !self.part_ids.contains(&amendment.target) {
+                    self.remove_ineffective_writes(&stamp, &mut amendment)?;
+                    amendments.extend((!amendment.writes.tables.is_empty()).then_some(amendment));
+                }
+            }
+        }
+        Ok(amendments)
+    }
+
+    /// Returns whether the revert leaves the status that the choice `part` has given the write `original`, whose
+    /// amendment is `write`. It does so for a move to another content key, and for another commit's equal decision.
+    fn keeps_decision(
+        &self,
+        RevertedWrites { part, kind, .. }: &RevertedWrites,
+        write: &RowWrite,
+        (history, original, column): (&TargetHistory, &DecodedWrite, Option<ColumnId>),
+    ) -> bool {
+        let Some(choice) = self.choices.get(&part.id) else { return false };
+        let is_move = match &write.metadata {
+            Some(metadata) => {
+                metadata.get_operation_index(column).is_some_and(is_automatic_operation)
+            }
+            None => choice.moves_rows(),
+        };
+        let mut amendments =
+            history.find_amended(original).into_iter().flat_map(|it| it.get_amendments());
+        is_move
+            || amendments.any(|(stamp, other)| {
+                (*other == AmendmentKind::Retract) == (*kind == AmendmentKind::Restore)
+                    && !part.includes(stamp)
+                    && !self.part_ids.contains(&stamp.id)
+            })
+    }
+
+    /// Returns whether only stashed parts of other commits have retracted `write`, so that it would return with
+    /// their revert.
+    fn is_retracted_by_stashed_parts(
+        &mut self,
+        history: &TargetHistory,
+        write: &DecodedWrite,
+    ) -> Result<bool> {
+        let retractions = history.find_amended(write).map(|it| it.list_retractions());
+        for stamp in retractions.iter().flatten() {
+            if self.part_ids.contains(&stamp.id) || self.choices.contains_key(&stamp.id) {
+                return Ok(false);
+            }
+            let is_stashed = match self.stashed_positions.entry(stamp.position) {
+                Entry::Occupied(entry) => *entry.get(),
+                Entry::Vacant(entry) => {
+                    let WriteReader { branch, reader, .. } = self.writes;
+                    let commit = branch.get_commit_at(reader.nodes, stamp.position)?;
+                    *entry
+                        .insert(commit.kind == CommitKind::Stashed && !commit.is_resolution_part())
+                }
+            };
+            if !is_stashed {
+                return Ok(false);
+            }
+        }
+        Ok(retractions.is_some())
+    }
+
     /// Removes the writes from `amendment` whose status is no longer the one that `part` gave them.
     fn remove_ineffective_writes(&mut self, part: &Stamp, amendment: &mut Amendment) -> Result<()> {
         let WriteReader { history, branch, reader } = self.writes;
@@ -208,7 +310,12 @@ impl Reverter<'_> {
             }
         })?;
         let keys = others.iter().flat_map(|writes| writes.list_deltas(nodes, table));
-        let keys = keys.map(|item| Ok(item?.0)).collect::<Result<BTreeSet<Key>>>()?;
+        let mut keys = keys.map(|item| Ok(item?.0)).collect::<Result<BTreeSet<Key>>>()?;
+        if self.choices.get(&reverted.part.id).is_some_and(|it| it.moves_rows()) {
+            for change in bulk.diff_rows(nodes, table) {
+                keys.insert(change?.key);
+            }
+        }
         let (mut changes, mut entries) = (Vec::new(), Vec::new());
         for key in keys {
             let Some(write) = bulk.find_row_write(nodes, table, &key)? else { continue };
@@ -256,6 +363,7 @@ impl Reverter<'_> {
             let is_part = |stamp: &Stamp| self.part_ids.contains(&stamp.id);
             if has_status(&|it| part.descends_from(it) && !is_part(it))
                 || !has_status(&|it| part.includes(it) || is_part(it))
+                || self.keeps_decision(reverted, &write, (&history, original, target.column))
             {
                 continue;
             }
@@ -268,9 +376,22 @@ impl Reverter<'_> {
                 .then(|| list_superseding_updates(&history, original))
                 .and_then(|writes| writes.into_iter().find(|it| !is_part(&it.stamp)));
             if !has_status(&|_| true) && overwriting.is_none() {
-                if !self.retract_copy(original, &target)? {
-                    self.skipped.push(WriteId { commit: commit.id, target });
+                if self.choices.contains_key(&part.id) || self.retract_copy(original, &target)? {
+                    continue;
                 }
+                if part == commit
+                    && version >= self.writes.branch.get_first_live_version()
+                    && self.is_retracted_by_stashed_parts(&history, original)?
+                {
+                    columns.push(target.column);
+                }
+                self.skipped.push(WriteId { commit: commit.id, target });
+                continue;
+            }
+            if part != commit
+                && !self.choices.is_empty()
+                && !self.inverted.insert(WriteId { commit: commit.id, target: target.clone() })
+            {
                 continue;
             }
             // An amendment decides all writes of its target, so any change since then overwrites it.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A revert of a commit whose uncommitted change had won a pull restores the value of the commit's parent, or is refused.
-# Cause: `create_revert` (history/src/resolve/revert.rs) leaves out the stashed part that has discarded the pulled write.
 # CONTROL=1 pulls before the edit.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO issues VALUES (1, 'oldest')" a b

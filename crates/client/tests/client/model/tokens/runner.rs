@@ -339,9 +339,10 @@ impl Runner {
             "revert",
             format_args!("of commits {indexes:?}{}", format_listing(&report.writes)),
         );
-        let skipped = &report.writes.skipped;
-        let skipped = find_listed_changes(&self.ledger, skipped, &self.commits, &Batch::default());
-        let mut revert = Decision::default();
+        let [skipped, discarded, kept] =
+            [&report.writes.skipped, &report.writes.discarded, &report.writes.kept]
+                .map(|it| find_listed_changes(&self.ledger, it, &self.commits, &Batch::default()));
+        let mut revert = Decision { discarded, kept };
         for &index in &indexes {
             let part = create_revert(&self.ledger, &self.commits[index], &known, &skipped)?;
             revert.discarded.extend(part.discarded);

@@ -9,7 +9,8 @@ use crate::{Assignment, Result, WriteId};
 
 impl ConflictedMerge<'_> {
     /// Returns the writes that decide a key or a cell until `assignments` are made at `version`, other than
-    /// those that only the opposite of `loser` has.
+    /// those that only the opposite of `loser` has. The rows of no side show what a part of the merge has
+    /// written, so that is listed whichever side wins.
     pub fn list_superseded_writes(
         &self,
         version: SchemaVersion,
@@ -50,7 +51,9 @@ impl ConflictedMerge<'_> {
                             }
                             None => write.is_delete() != value.is_none(),
                         };
-                        if is_lost && side != Some(loser.to_opposite()) {
+                        if is_lost
+                            && (side != Some(loser.to_opposite()) || sides.is_part(&write.stamp))
+                        {
                             superseded.push(WriteId {
                                 commit: write.stamp.id,
                                 target: (*target).clone(),

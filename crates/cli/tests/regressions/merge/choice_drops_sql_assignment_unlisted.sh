@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # `resolve --sql` assigns a cell that an unpushed commit of a newer schema version also writes, and `--ours` ends the next conflict.
 # The cell has the assigned value, or a step is refused, or the assignment is listed as discarded.
-# Cause: both writes belong to our side. The conflict shows only the newer one, and the choice lists neither.
 # CONTROL=1 leaves out the newer write.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, priority INTEGER)" "INSERT INTO issues VALUES (1, 'one', 10)" a b

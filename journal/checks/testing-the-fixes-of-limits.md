@@ -12,7 +12,7 @@ The machine was heavily loaded, so only CPU times are given.
 | [A late push runs the migration's query for each row](../bugs/fixed/late-push-runs-query-for-each-row.md) | Fixed |
 | [A choice of `theirs` makes another clone's update conflict](../bugs/fixed/theirs-leaves-pushed-update-discarded.md) | Fixed |
 | A following branch with many edits is refused for an inherited value (`migration/following_branch_refused_for_inherited_row`) | Fixed with the first |
-| A following branch is refused for a value that it has merged from `main` (`migration/following_branch_refused_for_merged_row`) | Open. Nothing changes, the hint applies, and the manual's order of commands avoids it |
+| A following branch is refused for a value that it has merged from `main` (`migration/following_branch_refused_for_merged_row`) | [Fixed later](../bugs/fixed/following-branch-refused-for-merged-row.md) |
 
 The tester wrote these fixes, so nobody has checked them independently.
 

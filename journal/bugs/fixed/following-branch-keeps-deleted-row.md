@@ -27,10 +27,9 @@ ones, and for a repeated step. A sorted step that still cannot evaluate a previo
 
 One lookup for each value that the conversion would have rejected.
 
-## What is left
+## What was left
 
-A value that the branch has merged from `main` after its creation is not taken as inherited. The switch is then refused unless the branch has
-merged the correction first, as the manual's order of commands does (`migration/following_branch_refused_for_merged_row`).
+A value that the branch had merged from `main` after its creation [was not taken as inherited](following-branch-refused-for-merged-row.md).
 
 ## Tests
 

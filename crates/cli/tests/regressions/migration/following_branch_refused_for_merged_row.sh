@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A branch that follows main's type change is not refused for a row that it has merged from main.
-# Cause: find_inherited_run takes only the rows of the last entry that both logs share as inherited.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT)" "INSERT INTO t VALUES (1, '1')" a agent
 run_command agent switch --create task

@@ -21,8 +21,8 @@ Imports from files, typed parameters and node faults were not tried.
 | [A published cascade through a JSON key computed other rows](../bugs/fixed/json-foreign-key-leaves-orphan.md) | Fixed |
 | [Upserts with a rule and rows from a staging table conflicted](../bugs/fixed/copied-integer-key-stops-equal-inserts.md) | Fixed |
 | [A condition on the target table hid a counter](../bugs/fixed/condition-hides-counter-key.md) | Fixed |
-| [`REPLACE` and grouping hide a counter](../bugs/open/counter-key-escapes-the-mark.md) | Open |
-| [One computed key marks a whole bulk write](../bugs/open/computed-key-marks-whole-bulk-write.md) | Open |
+| [`REPLACE` and grouping hide a counter](../bugs/fixed/counter-key-escapes-the-mark.md) | Fixed later |
+| [One computed key marks a whole bulk write](../bugs/fixed/computed-key-marks-whole-bulk-write.md) | Fixed later |
 | [A migration that 7ea545e6 aborted is refused from its file](../bugs/open/aborted-migration-of-earlier-dialect-is-refused.md) | Open |
 
 `OR IGNORE`, `DO NOTHING` and upserts conflict if an earlier query of their transaction has searched for that row and read a cell without a rule. They did so before the fixes too.

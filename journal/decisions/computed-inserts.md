@@ -28,6 +28,25 @@ which the test of a pinned entry ID showed. Only a counter that reaches the clie
 
 A leader of the last release ignores the mark, so the protection starts when the nodes and both writers have this one.
 
+## A sequence that the transaction advances
+
+Three rounds of testers each found a further statement form that hid a counter, because the forms that join were a list. The question behind that list is whether the second
+transaction, run after the first, would have reached the first one's row.
+
+| Option | Why it lost |
+|---|---|
+| Mark every key that is read from any table | Backfills and table moves would conflict |
+| Drop the exemption of `OR IGNORE`, upserts and groups for all counters | Each integer that is no key is a counter, so totals by day would conflict |
+| **Mark a key if its transaction advances one of the key's inputs** | Chosen |
+
+An input is a counter, or the rows of a table if the key is a count, a sum, a rank, or arithmetic on a maximum or after a `LIMIT`. An assignment advances a counter if it reads the counter, or
+if the counter is local or has a merge rule. An insert advances the rows. The advance can follow the insert, so the transaction keeps the keys until then.
+
+The only exception is proved for each row: a conflict clause covers another `UNIQUE` constraint, whose cells are not NULL and depend on no sequence.
+
+A key that the client passes to `OR IGNORE`, `DO NOTHING` or an upsert of columns with a rule still joins, also after a counter was returned. That statement says what an existing row means,
+and marking it would stop `UPDATE ... RETURNING views` beside an upsert of a daily total.
+
 ## Plain inserts with integer keys
 
 To detect [a key from an earlier transaction](../bugs/open/key-from-query-fuses.md), a trial build marked each plain `INSERT` with an integer key that is no

@@ -42,8 +42,8 @@ pub use printer::{
     PrintedQuery, print_metered_query, print_query, print_query_with, print_unpruned_query,
 };
 pub use reads::{
-    Clauses, ColumnReads, ResultReads, find_clause_reads, find_reads, find_result_reads,
-    find_value_reads,
+    Clauses, ColumnReads, ResultReads, find_clause_reads, find_expression_reads, find_reads,
+    find_result_reads, find_value_reads,
 };
 pub use resolver::{
     Action, Catalog, Resolved, SchemaObject, ViewCache, find_occurrences, resolve_check,

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anabranch_table::{ColumnId, TableId};
 
 use crate::{
-    Arm, ColumnReference, CompoundOperator, Expression, ExpressionKind, Join, NodeId, Query,
-    Select, Source, SubqueryKind, TableRows,
+    Arm, ColumnReference, CompoundOperator, Expression, ExpressionKind, Join, NodeId, Operator,
+    Query, Select, Source, SubqueryKind, TableRows,
 };
 
 /// The columns that are read from each table. A table of which only the existence of rows matters
@@ -67,28 +67,85 @@ pub fn find_value_reads(query: &Query) -> ColumnReads {
 pub struct ResultReads {
     /// As [`find_value_reads`] gives them.
     pub columns: ColumnReads,
-    /// Whether a value comes from an aggregate of a query without GROUP BY.
+    /// Whether a value comes from an aggregate of a query without GROUP BY, or of a window without partitions.
     pub has_ungrouped_aggregate: bool,
+    /// Whether a value can be a number that no source row has, and that a further row would change: a count,
+    /// a sum, a rank, or the result of arithmetic on a maximum or on the rows within a `LIMIT`.
+    pub depends_on_row_set: bool,
+    /// Whether such a value comes from an aggregate.
+    pub has_derived_aggregate: bool,
 }
 
 /// Like [`find_value_reads`], for the result columns with `indexes`.
 pub fn find_result_reads(query: &Query, indexes: &[usize]) -> ResultReads {
-    let mut all = Collector { ignores_selection: true, ..Collector::default() };
-    all.add_selection(query);
-    all.visit_pending();
-    let mut collector =
-        Collector { ignores_selection: true, sources: all.sources, ..Collector::default() };
+    let mut collector = Collector::with_sources(query, true);
     indexes.iter().for_each(|&index| collector.add_result(query, index));
     collector.visit_pending();
-    let has_ungrouped_aggregate = collector.has_ungrouped_query && collector.has_aggregate_call;
-    ResultReads { columns: collector.reads, has_ungrouped_aggregate }
+    let Collector { reads, features: it, .. } = collector;
+    let has_derived_aggregate = it.has_total || (it.has_maximum && it.has_arithmetic);
+    ResultReads {
+        columns: reads,
+        has_ungrouped_aggregate: (it.has_ungrouped_query && it.has_aggregate)
+            || it.has_window_aggregate,
+        depends_on_row_set: has_derived_aggregate
+            || it.has_rank
+            || (it.has_limit && it.has_arithmetic),
+        has_derived_aggregate,
+    }
+}
+
+/// Returns the columns that `expressions`, which are parts of `query`, read.
+pub fn find_expression_reads<'q>(
+    query: &'q Query,
+    expressions: impl IntoIterator<Item = &'q Expression>,
+) -> ColumnReads {
+    let mut collector = Collector::with_sources(query, false);
+    collector.pending.extend(expressions);
+    collector.into_reads()
+}
+
+/// What the visited expressions and their queries contain.
+#[derive(Default)]
+struct Features {
+    /// An aggregate query without GROUP BY.
+    has_ungrouped_query: bool,
+    has_limit: bool,
+    has_arithmetic: bool,
+    has_aggregate: bool,
+    has_window_aggregate: bool,
+    has_maximum: bool,
+    /// An aggregate other than `min` and `max`.
+    has_total: bool,
+    /// A window function that numbers its rows.
+    has_rank: bool,
+}
+
+impl Features {
+    fn add_expression(&mut self, expression: &Expression) {
+        match &expression.kind {
+            ExpressionKind::Operation(Operator::Add | Operator::Subtract) => {
+                self.has_arithmetic = true
+            }
+            ExpressionKind::Call(call) if call.is_aggregate || call.window.is_some() => {
+                let name = call.name.as_str();
+                if matches!(name, "row_number" | "rank" | "dense_rank" | "ntile") {
+                    self.has_rank = true;
+                    return;
+                }
+                self.has_aggregate |= call.is_aggregate;
+                self.has_window_aggregate |=
+                    call.window.as_ref().is_some_and(|it| it.partition_by.is_empty());
+                self.has_maximum |= name == "max";
+                self.has_total |= !matches!(name, "min" | "max" | "first_value");
+            }
+            _ => {}
+        }
+    }
 }
 
 #[derive(Default)]
 struct Collector<'q> {
-    /// Whether a result of an aggregate query without GROUP BY was visited.
-    has_ungrouped_query: bool,
-    has_aggregate_call: bool,
+    features: Features,
     ignores_selection: bool,
     reads: ColumnReads,
     sources: BTreeMap<NodeId, &'q Source>,
@@ -100,6 +157,14 @@ struct Collector<'q> {
 }
 
 impl<'q> Collector<'q> {
+    /// Returns a collector that has no reads, and knows the FROM items of `query`.
+    fn with_sources(query: &'q Query, ignores_selection: bool) -> Self {
+        let mut all = Self { ignores_selection: true, ..Self::default() };
+        all.add_selection(query);
+        all.visit_pending();
+        Self { ignores_selection, sources: all.sources, ..Self::default() }
+    }
+
     fn into_reads(mut self) -> ColumnReads {
         self.visit_pending();
         self.reads
@@ -107,8 +172,7 @@ impl<'q> Collector<'q> {
 
     fn visit_pending(&mut self) {
         while let Some(expression) = self.pending.pop() {
-            self.has_aggregate_call |=
-                matches!(&expression.kind, ExpressionKind::Call(call) if call.is_aggregate);
+            self.features.add_expression(expression);
             match &expression.kind {
                 ExpressionKind::Column(column) => self.add_column(*column),
                 ExpressionKind::Subquery(SubqueryKind::Exists, query) => self.add_selection(query),
@@ -156,10 +220,12 @@ impl<'q> Collector<'q> {
     }
 
     fn add_result(&mut self, query: &'q Query, index: usize) {
+        self.features.has_limit |= query.limit.is_some();
         for arm in &query.arms {
             match arm {
                 Arm::Select(select) => {
-                    self.has_ungrouped_query |= select.is_aggregate && select.group_by.is_empty();
+                    self.features.has_ungrouped_query |=
+                        select.is_aggregate && select.group_by.is_empty();
                     self.pending.push(&select.results[index].expression);
                 }
                 Arm::Values(rows) => self.pending.extend(rows.iter().map(|row| &row[index])),

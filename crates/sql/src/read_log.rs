@@ -110,6 +110,12 @@ impl ReadLog {
         }
     }
 
+    /// Records that the key of the inserted row `key` of `table` came from a read.
+    pub(crate) fn record_computed_key(&mut self, table: TableId, key: &Key) {
+        let assignment = BTreeSet::from([ReadColumns::COMPUTED_KEY]);
+        self.record_read(table, key, &ReadColumns { assignment, ..ReadColumns::default() });
+    }
+
     /// Records that `columns` were read for every row of `table`.
     pub fn record_table_read(&mut self, table: TableId, columns: &ReadColumns) {
         if !columns.is_empty() {
@@ -126,13 +132,18 @@ impl ReadLog {
     ) -> Result<bool, SqlError> {
         let has_stored_chunks = self.operations.append_log(nodes, &later.operations, snapshots)?;
         self.deleted_parents.append_deletes(&later.deleted_parents);
-        for (&table, reads) in &later.tables {
+        self.merge_reads(later);
+        Ok(has_stored_chunks)
+    }
+
+    /// Adds the reads of `other`, but not its operations.
+    pub(crate) fn merge_reads(&mut self, other: &Self) {
+        for (&table, reads) in &other.tables {
             self.record_table_read(table, &reads.all_rows);
             for (columns, keys) in &reads.groups {
                 keys.iter().for_each(|key| self.record_read(table, key, columns));
             }
         }
-        Ok(has_stored_chunks)
     }
 
     /// Returns the columns that were read for `row`.
@@ -150,6 +161,11 @@ impl ReadLog {
     /// Returns the columns that were read for any row of `table`.
     pub fn get_table_columns(&self, table: TableId) -> ReadColumns {
         self.collect_columns(table, |_| true)
+    }
+
+    /// Returns the columns that count as read for every row of `table`.
+    pub fn get_common_columns(&self, table: TableId) -> ReadColumns {
+        self.collect_columns(table, |_| false)
     }
 
     fn collect_columns(

@@ -8,6 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anabranch_table::{HiddenKeyGenerator, RowId, Snapshot, TableId};
 use anabranch_tree::NodeStore;
 
+use crate::dml::SequenceLog;
 use crate::{ReadLog, ReadSet, SqlError};
 
 /// The rows that a transaction has written with the values that they had at its start. No difference
@@ -50,6 +51,7 @@ pub struct Transaction {
     pub read_set: Option<ReadSet>,
     /// What the last statement read. It is recorded only if the caller sets `Some`.
     pub last_reads: Option<ReadSet>,
+    pub(crate) sequences: SequenceLog,
     start_time: i64,
     /// The source of the keys of rows in tables without a primary key.
     pub hidden_keys: HiddenKeyGenerator,
@@ -87,6 +89,7 @@ impl Transaction {
             log_start: None,
             read_set: Some(ReadSet::default()),
             last_reads: None,
+            sequences: SequenceLog::default(),
             start_time,
             hidden_keys,
             has_stored_chunks: false,

@@ -22,7 +22,7 @@ None.
 
 ## Cost
 
-The test is syntactic, so an unrelated negation beside such a read still hides the counter.
+The test was syntactic, so an unrelated negation beside such a read hid the counter until [a later fix](counter-key-escapes-the-mark.md).
 
 ## Tests
 

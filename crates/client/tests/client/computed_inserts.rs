@@ -6,6 +6,7 @@ const SCHEMA: &str = "
     CREATE TABLE sequences (name TEXT PRIMARY KEY, total INTEGER NOT NULL MERGE SUM, top INTEGER MERGE MAX);
     CREATE TABLE jobs (id INTEGER PRIMARY KEY, kind TEXT);
     CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT MERGE LATEST);
+    CREATE TABLE labels (id INTEGER PRIMARY KEY, slug TEXT UNIQUE, uses INTEGER DEFAULT 1 MERGE SUM);
     CREATE TABLE tickets (id INTEGER PRIMARY KEY);
     CREATE TABLE grants (job INTEGER REFERENCES jobs, role TEXT, PRIMARY KEY (job, role));
     CREATE TABLE staging (id INTEGER, kind TEXT);
@@ -45,9 +46,51 @@ fn equal_inserts_with_computed_keys_conflict() {
         "INSERT INTO drafts VALUES (7, 'test'); INSERT INTO jobs SELECT id, 'build' FROM drafts",
         "SELECT max(id) FROM tickets; INSERT INTO tickets VALUES (2)",
         "SELECT max(id) FROM notes; INSERT INTO notes VALUES (2, 'second')",
+        &format!("{ADVANCE} RETURNING total; REPLACE INTO jobs VALUES (2, 'build')"),
+        &format!(
+            "{ADVANCE} RETURNING total; INSERT INTO jobs VALUES (2, 'build') ON CONFLICT DO UPDATE SET kind = 'build'"
+        ),
+        &format!(
+            "{ADVANCE} RETURNING total; INSERT INTO labels (id) VALUES (2) ON CONFLICT (slug) DO NOTHING"
+        ),
+        "SELECT max(id) FROM tickets; REPLACE INTO tickets VALUES (2)",
+        "INSERT INTO labels (id) SELECT total FROM sequences WHERE true ON CONFLICT (slug) DO UPDATE SET uses = uses + 1",
+        "INSERT INTO labels (id, slug) SELECT total, 'label ' || total FROM sequences WHERE true ON CONFLICT (slug) DO NOTHING",
+        "INSERT INTO jobs SELECT max(total) + 1, 'build' FROM sequences GROUP BY name",
+        "INSERT INTO jobs SELECT total + 1, 'build' FROM sequences GROUP BY name",
+        "INSERT INTO tickets SELECT count(*) + 1 FROM jobs GROUP BY kind",
+        "INSERT INTO tickets SELECT count(*) OVER () + 1 FROM jobs",
+        "INSERT INTO jobs SELECT total + 1, 'build' FROM sequences WHERE name IS 'jobs' AND EXISTS (SELECT 1 FROM jobs)",
+        "INSERT OR IGNORE INTO tickets SELECT max(id) + 1 FROM tickets",
+        "INSERT OR IGNORE INTO tickets SELECT id + 1 FROM tickets ORDER BY id DESC LIMIT 1",
+        "INSERT INTO staging VALUES (6, 'test'); INSERT OR IGNORE INTO tickets SELECT count(*) FROM staging",
     ] {
         let script = format!("a push {sql}\nb commit {sql}\nb sync => conflict\nb choose theirs");
         run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn no_statement_form_hides_a_counter_that_its_transaction_advances() {
+    let upsert =
+        "INSERT INTO sequences VALUES ('jobs', 1, 1) ON CONFLICT DO UPDATE SET total = total + 1";
+    for insert in [
+        "INSERT OR IGNORE INTO jobs SELECT total + 1, 'build' FROM sequences",
+        "INSERT INTO jobs SELECT total + 1, 'build' FROM sequences WHERE true ON CONFLICT DO NOTHING",
+        "INSERT INTO labels (id) SELECT total FROM sequences WHERE true ON CONFLICT DO UPDATE SET uses = uses + 1",
+        "INSERT INTO jobs SELECT DISTINCT total + 1, 'build' FROM sequences",
+        "INSERT INTO jobs SELECT total + 1, 'build' FROM sequences GROUP BY total",
+        "INSERT INTO tickets SELECT total + 1 FROM sequences EXCEPT SELECT id FROM tickets",
+        "INSERT INTO jobs SELECT total + 1, 'build' FROM sequences WHERE NOT EXISTS (SELECT 1 FROM jobs WHERE kind = 'stop')",
+    ] {
+        for sql in [[ADVANCE, insert], [insert, ADVANCE], [upsert, insert]].map(|it| it.join("; "))
+        {
+            run_scenario(
+                SCHEMA,
+                ROWS,
+                &format!("a push {sql}\nb commit {sql}\nb sync => conflict"),
+            );
+        }
     }
 }
 
@@ -76,6 +119,18 @@ fn inserts_of_one_row_join() {
         "SELECT total FROM sequences; INSERT INTO hits (page) VALUES ('home')",
         "INSERT INTO hits VALUES ('home', 0, 1) ON CONFLICT DO UPDATE SET total = total + 1",
         "INSERT INTO hits VALUES ('home', 1, 0) ON CONFLICT DO UPDATE SET plain = excluded.plain",
+        "REPLACE INTO jobs VALUES (2, 'build')",
+        &format!("{ADVANCE} RETURNING total; INSERT OR IGNORE INTO jobs VALUES (2, 'build')"),
+        &format!(
+            "{ADVANCE}; INSERT INTO labels (id, slug) SELECT total, 'bug' FROM sequences WHERE true
+               ON CONFLICT (slug) DO UPDATE SET uses = uses + 1"
+        ),
+        &format!("{ADVANCE}; INSERT INTO jobs SELECT id, kind FROM staging"),
+        "INSERT INTO jobs SELECT min(id) + 100, kind FROM staging GROUP BY kind",
+        "INSERT INTO jobs SELECT max(id), kind FROM staging GROUP BY kind",
+        "INSERT INTO jobs SELECT total + 1, 'build' FROM sequences GROUP BY total",
+        "INSERT INTO jobs SELECT row_number() OVER (ORDER BY body) + 1, body FROM notes",
+        "INSERT INTO jobs SELECT id + 100, body FROM notes ORDER BY id LIMIT 1000",
     ] {
         let sql = sql.replace('\n', " ");
         run_scenario(SCHEMA, ROWS, &format!("a push {sql}\nb commit {sql}\nb sync"));
@@ -150,6 +205,23 @@ fn computed_key_survives_a_reset_and_a_pull() {
 fn bulk_inserts_with_computed_keys_conflict() {
     let sql = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 10001) \
         INSERT INTO tickets SELECT total + i FROM n, sequences";
+    run_scenario(SCHEMA, ROWS, &format!("a push {sql}\nb commit {sql}\nb sync => conflict"));
+}
+
+#[test]
+fn only_an_inserted_row_marks_the_inserts_of_a_bulk_write() {
+    let insert = "WITH RECURSIVE n (i) AS (SELECT 10 UNION ALL SELECT i + 1 FROM n WHERE i < 10011) \
+        INSERT OR IGNORE INTO tickets SELECT i FROM n";
+    let script = format!(
+        "c push INSERT INTO tickets VALUES (2)
+         b sync
+         a push UPDATE tickets SET id = -1 WHERE id = 1; {insert}
+         b push UPDATE tickets SET id = -2 WHERE id = 2; {insert}
+         fresh SELECT count(*) FROM tickets => 10004"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+    let sql =
+        format!("INSERT INTO tickets VALUES (0); UPDATE tickets SET id = 5 WHERE id = 0; {insert}");
     run_scenario(SCHEMA, ROWS, &format!("a push {sql}\nb commit {sql}\nb sync => conflict"));
 }
 

@@ -200,17 +200,46 @@ impl WriteRecorder<'_> {
 
     /// Returns whether the edited row with `key` is the head's row with that key.
     fn has_same_row(&self, table: TableId, key: &Key) -> Result<bool> {
+        Ok(self.is_edit(table, key)?
+            && self.head.get_rows_tree(table).contains_key(self.history.get_nodes(), key)?)
+    }
+
+    /// Returns whether a write to `key` would be no part of a key change, and no reinsert.
+    fn is_edit(&self, table: TableId, key: &Key) -> Result<bool> {
         let nodes = self.history.get_nodes();
         let entry = self.metadata.get(&table).map(|tree| tree.get(nodes, key)).transpose()?;
         let entry = entry.flatten().map(|bytes| BulkRowMetadata::from_bytes(&bytes)).transpose()?;
-        Ok(entry.is_none_or(|entry| entry.kind == WriteKind::Edit)
-            && self.head.get_rows_tree(table).contains_key(nodes, key)?)
+        Ok(entry.is_none_or(|entry| entry.kind == WriteKind::Edit))
+    }
+
+    /// Returns whether a net write to `table` can be a computed insert. The mark of one row applies to all
+    /// inserts of a bulk write, so the reads of updates and key changes must not set it.
+    fn may_have_computed_insert(&self, table: &TableSchema) -> Result<bool> {
+        let (nodes, [before, after]) = (self.history.get_nodes(), self.get_rows_trees(table.id));
+        let is_computed =
+            |read| list_columns(table, &read).iter().any(|it| table.primary_key.contains(it));
+        if is_computed(self.reads.get_common_columns(table.id)) {
+            return Ok(true);
+        }
+        for row in self.reads.list_rows().filter(|row| row.table == table.id) {
+            if is_computed(self.reads.get_read_columns(&row))
+                && !before.contains_key(nodes, &row.key)?
+                && after.contains_key(nodes, &row.key)?
+                && self.is_edit(table.id, &row.key)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn record_bulk_write(&self, base: &BaseView) -> Result<BulkWrite> {
         let (nodes, table) = (self.history.get_nodes(), base.table);
         let [before, after] = self.get_rows_trees(table.id);
-        let columns = list_columns(table, &self.reads.get_table_columns(table.id));
+        let mut columns = list_columns(table, &self.reads.get_table_columns(table.id));
+        if !self.may_have_computed_insert(table)? {
+            columns.retain(|column| !table.primary_key.contains(column));
+        }
         let entries = self.metadata.get(&table.id).cloned().unwrap_or_default();
         let metadata = entries.compact(&nodes.with_write_through())?;
         persist_trees(nodes, [&metadata])?;

@@ -12,7 +12,8 @@ use super::row_writer::{RowWriter, UniqueConflict, assign_cells};
 use crate::sqlite::Connection;
 use crate::violation::create_unique_violation;
 use crate::{
-    ConflictPolicy, DmlVerb, InterruptHandle, Outcome, ReadColumns, RowSink, SqlError, Transaction,
+    ConflictPolicy, DmlVerb, InterruptHandle, Outcome, ReadColumns, ReadLog, RowSink, SqlError,
+    Transaction,
 };
 
 /// The number of deleted parents at which their actions run without waiting for the statement's end.
@@ -32,7 +33,7 @@ pub(crate) fn execute_dml(
         sink.begin(&returning.info.columns)?;
     }
     let mut has_stored_chunks = false;
-    let has_computed_keys = match plan.key_origin {
+    let has_computed_keys = match plan.keys.origin {
         KeyOrigin::Identity => false,
         KeyOrigin::Client => transaction.read_set.as_ref().is_some_and(|reads| {
             has_read_counter(connection.schema(), &plan.table, reads, &transaction.reads)
@@ -41,6 +42,7 @@ pub(crate) fn execute_dml(
     };
     let mut executor = Executor {
         has_computed_keys,
+        sequence_marks: ReadLog::default(),
         plan,
         parameters,
         sink,
@@ -68,12 +70,13 @@ pub(crate) fn execute_dml(
         }
         Ok(ControlFlow::Continue(()))
     });
-    let Executor { writer, hidden_keys, changed_row_count, .. } = executor;
+    let Executor { writer, hidden_keys, changed_row_count, sequence_marks, .. } = executor;
     let result = result.and_then(|()| writer.finish(&transaction.snapshot));
     transaction.has_stored_chunks |= has_stored_chunks;
     let (snapshot, reads, unchanged_rows) = result?;
     transaction.apply_edits(context.nodes(), snapshot, &reads)?;
     transaction.hidden_keys = hidden_keys;
+    transaction.sequences.record_statement(plan, &sequence_marks, &mut transaction.reads);
     if let Some(all) = &mut transaction.unchanged_rows {
         all.rows.extend(unchanged_rows);
     }
@@ -88,6 +91,8 @@ struct Executor<'a> {
     deriver: Option<KeyDeriver>,
     hidden_keys: HiddenKeyGenerator,
     has_computed_keys: bool,
+    /// The inserts that are computed if the transaction advances a sequence of their keys.
+    sequence_marks: ReadLog,
     changed_row_count: u64,
 }
 
@@ -140,13 +145,24 @@ impl Executor<'_> {
             }
         }
         self.report_row(&key, &row, reads)?;
-        if self.has_computed_keys
-            || (self.plan.key_origin == KeyOrigin::Client
-                && self.writer.reads.has_searched_greatest_key(table, &key, &row))
-        {
-            self.writer.reads.record_computed_key(table.id, &key);
-        }
+        self.mark_computed_key(&key, &row);
         self.writer.insert_row(table, key, row, replaces_row)
+    }
+
+    /// Logs whether `key`, the key of the inserted `row`, comes from a sequence.
+    fn mark_computed_key(&mut self, key: &Key, row: &Row) {
+        let (DmlPlan { table, keys, .. }, reads) = (self.plan, &mut self.writer.reads);
+        if keys.is_matched_by_values(row) {
+            return;
+        }
+        if self.has_computed_keys
+            || (keys.origin == KeyOrigin::Client
+                && reads.has_searched_greatest_key(table, key, row))
+        {
+            reads.log.record_computed_key(table.id, key);
+        } else if !keys.sequences.is_empty() {
+            self.sequence_marks.record_computed_key(table.id, key);
+        }
     }
 
     /// Updates the row `key`, which holds a unique key of `excluded`.

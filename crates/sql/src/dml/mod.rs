@@ -12,7 +12,9 @@ mod plan;
 mod read_tracker;
 mod row_origins;
 mod row_writer;
+mod sequence_log;
 mod write_buffer;
 
 pub(crate) use executor::execute_dml;
 pub(crate) use plan::DmlPlan;
+pub(crate) use sequence_log::SequenceLog;

@@ -9,7 +9,7 @@ use anabranch_frontend::{
 };
 use anabranch_table::{ColumnId, TableSchema};
 
-use super::computed_keys::{KeyOrigin, find_key_origin};
+use super::computed_keys::KeyAnalysis;
 use super::increments::find_reads_without_increments;
 use crate::sqlite::{Connection, Query};
 use crate::{ReadColumns, SqlError};
@@ -24,7 +24,7 @@ pub(crate) struct DmlPlan {
     pub(super) assigned_columns: Vec<usize>,
     /// The reads to log for each row that is written other than by an upsert's update.
     pub(super) reads: ReadColumns,
-    pub(super) key_origin: KeyOrigin,
+    pub(super) keys: KeyAnalysis,
     /// The columns of any table that the effect of the statement can depend on.
     pub(crate) read_columns: ColumnReads,
     pub(super) upserts: Vec<UpsertPlan>,
@@ -67,9 +67,9 @@ impl DmlPlan {
         for (id, columns) in updates.chain(mutation.returning.iter().map(find_reads)).flatten() {
             read_columns.entry(id).or_default().extend(columns);
         }
-        let mut key_origin = KeyOrigin::default();
+        let mut keys = KeyAnalysis::default();
         if verb == DmlVerb::Insert {
-            key_origin = find_key_origin(
+            keys = KeyAnalysis::new(
                 connection.schema(),
                 &table,
                 (&selection, &assigned_columns),
@@ -92,7 +92,7 @@ impl DmlPlan {
             assigned_columns,
             read_columns,
             reads,
-            key_origin,
+            keys,
         };
         if verb == DmlVerb::Insert {
             let columns = plan.find_insert_reads();

@@ -116,12 +116,6 @@ impl<'a> ReadTracker<'a> {
             && table.primary_key.last().is_some_and(|&column| !is_reference(table, column))
     }
 
-    /// Records that the key of the inserted row `key` came from a read.
-    pub(super) fn record_computed_key(&mut self, table: TableId, key: &Key) {
-        let assignment = BTreeSet::from([ReadColumns::COMPUTED_KEY]);
-        self.log.record_read(table, key, &ReadColumns { assignment, ..ReadColumns::default() });
-    }
-
     /// Records that an update from `before` to `after` moves the row `key` to `new_key`. What was read
     /// of the row moves with it.
     pub(super) fn record_key_update(

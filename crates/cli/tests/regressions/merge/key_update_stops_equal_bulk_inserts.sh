@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Equal inserts with OR IGNORE join, also in bulk commits that each change the key of another row.
-# Cause: a bulk write has one list of read columns, so one computed key marks all of its inserts as computed.
 # CONTROL=1 leaves out the key updates.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "INSERT INTO t VALUES (-1), (-2)" a b

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Two equal rows whose key the same transaction took from a counter with RETURNING do not become one without a conflict.
-# Cause: find_key_origin takes the literal key of a REPLACE for the row's identity.
 # CONTROL=1 uses a plain INSERT.
 . "$(dirname "$0")/../common.sh"
 [ -n "${CONTROL:-}" ] && verb=INSERT || verb=REPLACE

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Two clones each take the next ID for a different job, with an upsert on another UNIQUE column that sets only a column with a merge rule.
 # The two jobs conflict or both stay.
-# Cause: `assigns_only_rule_columns` exempts the statement, although its conflict target is not the key, so the key identifies no row.
 # CONTROL=1 leaves out the upsert clause.
 . "$(dirname "$0")/../common.sh"
 upsert="ON CONFLICT (slug) DO UPDATE SET request_count = request_count + 1"

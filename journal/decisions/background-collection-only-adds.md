@@ -29,7 +29,7 @@ Otherwise it drops the list and makes a collection due, which has nothing to cop
 
 ## Cost
 
-- Each write looks for one file three times, and tests the collector's lock. An idle clone keeps its garbage, and both copies of the rewritten records, until its next write, `fetch` or `gc`.
+- Each write looks for one file twice, and tests the collector's lock. An idle clone keeps its garbage, and both copies of the rewritten records, until its next write, `fetch` or `gc`.
 - The write that removes segments waits while the kernel frees them, which the collector used to do in small steps. It was not timed.
 - The collector no longer lingers for up to a minute, and the store is no longer marked twice.
 

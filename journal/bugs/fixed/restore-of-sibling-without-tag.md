@@ -19,23 +19,24 @@ Descent is now recorded instead of inferred. After its scan, the collector reads
 A writer that replaces exactly the state of the tag moves the tag to its result. The list holds only for the state that the tag names. So that state was either marked, or
 written from a marked one after the segments were sealed. A restored state never gets the tag, however often it is written afterwards.
 
-The tests of the ID, the generation and the location are gone, and so is the deletion of the tag by a writer. A reboot therefore no longer drops the list.
+The tests of the ID, the generation and the location are gone, and so is the deletion of the tag by a writer.
 
 ## Attempts that failed
 
-The nonce in the tag helps only if the restore overwrites or deletes the file. These were rejected without code:
+The nonce in the tag helps only if the restore overwrites or deletes the file. All but the first of these were rejected without code:
 
 | Option | Defect |
 |---|---|
+| Look for a running collection or a list after each write | It was built, and its one further file operation failed the test of the cost of a commit. A test before the write suffices, because a later collection waits for the writer |
 | Require the marked state itself | A busy clone would never free a segment |
 | Record a nonce in the clone's state when a write starts the collector | Two siblings of that state both have it. It also changes the state's format |
 | Mark the store again in the write that removes the segments | That write would read the whole store |
 
 ## Cost
 
-Each write looks for one more file. A write during a background collection also reads and writes the tag, without a sync. If a writer is killed between its state and the tag,
+A write during a background collection reads and writes the tag, without a sync. If a writer is killed between its state and the tag,
 the segments stay until the next collection, which is then due. Not timed.
 
 ## Tests
 
-`storage/second_restore_without_tag_loses_rows`, and `deferred_segments_are_removed_only_for_a_successor_of_the_marked_state`, which also requires that a successor frees the space.
+`storage/second_restore_without_tag_loses_rows`. `deferred_segments_are_removed_only_for_a_successor_of_the_marked_state` and `storage/writes_during_collection_keep_its_result` also require that a successor frees the space.

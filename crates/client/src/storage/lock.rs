@@ -191,8 +191,6 @@ impl CloneLock {
         if let Some(report_chunk) = &self.storage.get_options().unpinned_chunk_callback {
             find_unpinned_chunk(stores, state, &written).into_iter().for_each(&**report_chunk);
         }
-        // After a failure, the segments stay until the next collection.
-        stores.get_own_store().advance_collection_tag(&stored, &written).ok();
         // A state without inline chunks may have spilled them.
         let has_grown = lease != old_lease || written.inline_chunks.get_length() == 0;
         self.has_grown_stores.fetch_or(has_grown, Ordering::Relaxed);

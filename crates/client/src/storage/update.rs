@@ -35,12 +35,19 @@ fn save_state(
     old_state: &CloneState,
     state: &mut CloneState,
 ) -> Result<()> {
-    if state != old_state {
+    let (own_store, old_stored) = (lock.stores.get_own_store(), lock.get_stored_state());
+    // A collection that starts later waits for the lock's write guard before it tags the state.
+    let may_have_tag = state != old_state && own_store.is_collecting_garbage().unwrap_or(false);
+    if state != old_state && !may_have_tag {
         remove_collected_segments(lock);
     }
     match lock.write_state(stores, old_state, state) {
         Err(StoreError::InDoubt(cause)) => return Err(Error::from(*cause).into_in_doubt()),
         result => result?,
+    }
+    if may_have_tag {
+        // After a failure, the segments stay until the next collection.
+        own_store.advance_collection_tag(&old_stored, &lock.get_stored_state()).ok();
     }
     storage.get_cache().write_count.fetch_add((state != old_state).into(), Ordering::Relaxed);
     Ok(())

@@ -83,10 +83,6 @@ impl DiskStore {
     /// Moves the tag to `new_state` if `old_state` has it. The caller must have replaced one by the other
     /// under a write guard, and must still exclude the other writers of the state file.
     pub fn advance_collection_tag(&self, old_state: &State, new_state: &State) -> Result<()> {
-        // A collector writes its list before it releases its lock.
-        if !self.is_collecting_garbage()? && !self.has_deferred_removal()? {
-            return Ok(());
-        }
         match self.read_tag()?.filter(|tag| tag.record_id == old_state.get_record_id()) {
             Some(tag) => self.write_tag(&Tag { record_id: new_state.get_record_id(), ..tag }),
             None => Ok(()),

@@ -24,9 +24,21 @@ The bound does not apply where a rule reads superseded updates: in a sum, in a `
 an operation with further writes, in a row that was deleted or replaced since, and at an older version. Nor does it apply to an update
 that [the remote has in effect](../bugs/fixed/theirs-leaves-pushed-update-discarded.md).
 
+## The writes of older versions
+
+A dispute that began before a migration [kept amending its older writes](../bugs/fixed/repeated-ours-amends-older-version.md), because the guard
+required them to have the status that the winner's author saw. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| The leader also makes late resolutions | No refused push, but each sync is a late commit for ever, and reads one more amendment of each older write |
+| The resolving commit writes the winner's value again | The guard needs no change, but the winner can no longer be reverted |
+| The guard accepts any update that a choice has kept | A resolution of several rounds would stop earlier in short histories too, and a revert of the winner would show the loser's older value |
+| **The same, only for older writes with eight amendments, and a choice leaves them only below eight standing updates** | One resolution skips them. Both clones then have the same view of them, and no later one meets them |
+
+If the guard does not accept what the choice has left, it names the older cell in the next round, and that loses as before.
+
 ## What is left
 
-Those cases still grow if both clones repeat them. A dispute that includes late commits keeps flipping those, so the leader leaves each
-resolution to the clone (`remote/repeated_ours_after_migration_slows_every_sync`). The guard compares older writes with the winner's view even after
-a resolution, and would have to change first. A commit that builds on the winner and is concurrent with such a resolution
+The other cases without a bound still grow if both clones repeat them. A commit that builds on the winner and is concurrent with such a resolution
 conflicts with it, because its author had the ninth update in effect.

@@ -12,6 +12,10 @@ use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{SkippedCopies, TimelineReader, WriteFilter};
 use crate::{AmendmentKind, CommitId, Result, RowDelta, WriteKind};
 
+/// A write with this many amendments keeps its status below an update at a newer version that a choice keeps.
+/// Otherwise two clones that keep overruling each other would each amend it again, in a late commit.
+const MAX_OLDER_AMENDMENT_COUNT: usize = 8;
+
 /// Whether a write counts.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WriteStatus {
@@ -81,6 +85,19 @@ impl AmendedWrite {
 
     pub fn is_stale_for(&self, write: &DecodedWrite) -> bool {
         self.is_stale_in_view(|stamp| write.stamp.includes(stamp))
+    }
+
+    /// Returns whether this write has [`MAX_OLDER_AMENDMENT_COUNT`] amendments or more.
+    pub fn is_at_amendment_limit(&self) -> bool {
+        self.amendments.len() >= MAX_OLDER_AMENDMENT_COUNT
+    }
+
+    /// Returns whether a commit that had the present status of `older` has restored or confirmed this write.
+    pub fn is_kept_over(&self, older: &Self) -> bool {
+        let keeping = self.amendments.iter().filter(|it| it.1 != AmendmentKind::Retract);
+        keeping.map(|it| &it.0).any(|choice| {
+            choice.includes(&older.target) && !older.is_stale_in_view(|it| choice.includes(it))
+        })
     }
 
     /// Returns this write with only the amendments that `has_seen` accepts.

@@ -10,9 +10,11 @@ use anabranch_table::{ColumnId, ForeignKeyAction, RowId, SchemaVersion, Snapshot
 use itertools::Itertools;
 
 use super::choice::Choice;
+use super::restore::has_long_chain;
 use super::sides::Sides;
 use crate::base_view::LineageView;
 use crate::history::get_table;
+use crate::stamp::Stamp;
 use crate::{Conflict, ConflictKind, Origin, Result, WriteTarget};
 
 /// The keys and cells that a conflict names.
@@ -61,6 +63,7 @@ impl Choice<'_> {
                 _ if !has_cells => losing.is_empty(),
                 ConflictKind::Cell if target.version < conflict.version => {
                     !self.sides.read_target(target)?.is_sum()
+                        && !self.is_long_superseded(target, &losing)?
                 }
                 kind => matches!(kind, ConflictKind::Cell | ConflictKind::Existence),
             };
@@ -87,6 +90,26 @@ impl Choice<'_> {
                 .extend(keys.into_iter().filter(|key| self.resolution.restores.contains_key(key)));
         }
         Ok(causes)
+    }
+
+    /// Returns whether the cell `older` can keep its writes, because the losing side has only amended them
+    /// once more and a long chain of the winner's updates of a cell in `losing` supersedes them. Otherwise the
+    /// guard reports `older` in the next round.
+    fn is_long_superseded(&self, older: &WriteTarget, losing: &[WriteTarget]) -> Result<bool> {
+        let history = self.sides.read_target(older)?;
+        let is_losing = |stamp: &Stamp| self.sides.find_side(stamp) == Some(self.get_loser());
+        let mut amended = history.list_amended();
+        if history.list_writes().any(|write| is_losing(&write.stamp))
+            || amended.any(|it| it.list_commits().any(is_losing) && !it.is_at_amendment_limit())
+        {
+            return Ok(false);
+        }
+        for target in losing {
+            if has_long_chain(self.sides, self.winner, target)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the position of the first write to one of `targets` that has lost, or 0.

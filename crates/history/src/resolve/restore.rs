@@ -476,6 +476,15 @@ pub(super) fn is_unrestored(history: &TargetHistory, write: &DecodedWrite) -> bo
         })
 }
 
+/// Returns whether `side` has [`MAX_RESTORED_CHAIN_LENGTH`] updates of `target` in effect, and no earlier one
+/// can matter to a merge.
+pub(super) fn has_long_chain(sides: &Sides, side: Side, target: &WriteTarget) -> Result<bool> {
+    let history = sides.read_target(target)?;
+    let schema = sides.merge.history.get_schema(sides.merge.merged, target.version)?;
+    Ok(history.list_effective(|it| sides.has_commit(side, it)).len() >= MAX_RESTORED_CHAIN_LENGTH
+        && is_independent_cell(sides, schema.require_table(target.row.table)?, target, &history)?)
+}
+
 /// Returns whether only the newest updates in `history`, which is that of `target`, can matter to a merge.
 /// The earlier ones also matter to a sum, to a removal of the row, to a reference to the cell, and to a
 /// write at a newer version.

@@ -58,17 +58,8 @@ fn clones_that_keep_overruling_each_other_read_and_amend_a_constant_number_of_wr
         for index in 0..=120 {
             let update = format!("UPDATE issues SET title = '{index}'");
             let commits = [clones[index % clone_count].commit(&update)];
-            let Database { history, branch } = &remote;
-            let parents = vec![Parent::Entry(branch.get_tip()), commits[0].to_parent()];
-            let header = describe_commit(branch, parents, 0);
-            let timeline = CountingTimeline::new(remote.build_write_index());
-            let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
-            let outcome =
-                history.merge_and_resolve(branch, &timeline, request, &header, Side::Ours);
-            let Ok(MergeOutcome::Merged(merged)) = outcome else { panic!("{outcome:?}") };
-            let amendment_count = merged.entry.commits.last().unwrap().commit.amendments.len();
-            costs.push((amendment_count, timeline.record_count.into_inner()));
-            remote.branch = merged.branch;
+            let (resolution, record_count) = overrule_remote(&mut remote, &commits[0]);
+            costs.push((resolution.amendments.len(), record_count));
             assert_equal_rows(&remote, &start.execute(&update));
             clones[index % clone_count] = remote.clone();
             if index == 120 {
@@ -80,6 +71,62 @@ fn clones_that_keep_overruling_each_other_read_and_amend_a_constant_number_of_wr
         }
         assert_eq!(costs[90], costs[120], "{costs:?}");
         assert!(costs[120].0 <= 16, "{costs:?}");
+    }
+}
+
+/// Merges `commit`, which wins its conflicts. Returns the last merged commit, and the number of records read.
+fn overrule_remote(remote: &mut Database, commit: &Commit) -> (Commit, usize) {
+    let Database { history, branch } = &*remote;
+    let parents = vec![Parent::Entry(branch.get_tip()), commit.to_parent()];
+    let header = describe_commit(branch, parents, 0);
+    let timeline = CountingTimeline::new(remote.build_write_index());
+    let request = MergeRequest { commits: std::slice::from_ref(commit), ..MergeRequest::default() };
+    let outcome = history.merge_and_resolve(branch, &timeline, request, &header, Side::Ours);
+    let Ok(MergeOutcome::Merged(merged)) = outcome else { panic!("{outcome:?}") };
+    remote.branch = merged.branch;
+    (merged.entry.commits.last().unwrap().commit.clone(), timeline.record_count.into_inner())
+}
+
+#[test]
+fn dispute_that_began_before_migrations_stops_amending_the_older_versions() {
+    const ADDITION: &str = "ALTER TABLE issues ADD note TEXT";
+    const OTHER_REKEY: &str = "ALTER TABLE issues REKEY id FROM (hits)";
+    for (clone_count, migrations) in [
+        (2, &[ADDITION][..]),
+        (3, &[ADDITION]),
+        (2, &[BACKFILL]),
+        (2, &[OTHER_REKEY]),
+        (2, &[ADDITION, OTHER_REKEY]),
+    ] {
+        let mut remote = Database::new(SCHEMA).execute(&format_insert(1, 1));
+        let mut costs = Vec::new();
+        let format_update = |index| format!("UPDATE issues SET title = '{index}'");
+        let mut commits =
+            Vec::from_iter((0..clone_count).map(|it| remote.commit(&format_update(it))));
+        for index in 0..=120 {
+            // Each clone has a late commit at each switch.
+            if let (0, Some(migration)) =
+                (index % 6, migrations.get((index / 6usize).wrapping_sub(1)))
+            {
+                remote = remote.migrate(migration);
+            }
+            let winner = commits[index % clone_count].clone();
+            let (resolution, record_count) = overrule_remote(&mut remote, &winner);
+            costs.push((resolution.amendments.len(), record_count));
+            let cleared = remote.execute("UPDATE issues SET title = NULL");
+            assert_equal_rows(&remote, &cleared.execute(&format_update(index)));
+            if index >= 60 {
+                let version = Some(remote.branch.get_version());
+                assert_eq!(resolution.get_oldest_written_version(), version, "{migrations:?}");
+            }
+            if index > 20 {
+                // A revert of the winner shows the value that its author had.
+                let reverted = remote.merge(Commit::new(remote.describe_revert(&winner).unwrap()));
+                assert_equal_rows(&reverted, &remote.execute(&format_update(index - clone_count)));
+            }
+            commits[index % clone_count] = remote.commit(&format_update(index + clone_count));
+        }
+        assert_eq!(costs[90], costs[120], "{migrations:?}: {costs:?}");
     }
 }
 

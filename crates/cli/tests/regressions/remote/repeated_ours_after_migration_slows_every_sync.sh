@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Two clones take turns writing one cell and syncing with `--on-conflict ours`, also across a migration. Once the writes from before
 # it are long superseded, a resolution discards none of them, so it is no late commit and the leader can make it.
-# Cause: the guard requires the older writes to have the status that the winner's author saw, so each resolution flips them again.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, value INTEGER)" "INSERT INTO t VALUES (1, 0)" a clone0 clone1

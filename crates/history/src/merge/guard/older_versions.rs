@@ -118,7 +118,10 @@ impl<'a> KeyCheck<'a> {
                 // Under a merge rule, a revert may retract a write that the update has superseded.
                 let is_superseded =
                     |stamp: &Stamp| rule.is_some() && stamp.includes(update.get_stamp());
+                let is_kept = amended.is_at_amendment_limit()
+                    && update.amended.is_some_and(|it| it.is_kept_over(amended));
                 if amended.is_stale_for(update.write)
+                    && !is_kept
                     && !amended.list_retractions().into_iter().any(is_superseded)
                 {
                     let witnesses = [update.into(), Witness::from_amended(amended)];

@@ -67,8 +67,8 @@ Two steps were seen by themselves, in single runs with 600,000 rows on that busy
 Two inserts then still had only the refusal's entries, and took 159 ms against 126. So saving that request showed no gain above the noise, and is kept for its
 count of requests alone. With keys resolved by the leader, that case took 21 ms.
 
-**Still open.** A contended row can starve a sync that the clone must resolve, such as one with more than 1,000 row writes. A test under load also saw
-that with about 65 late commits, and it is not known why the leader declined those. The latency of the 48 clones was not profiled.
+**Still open.** A contended row can starve a sync that the clone must resolve. That no longer [depends on the size of the push](../bugs/fixed/contended-cell-starves-large-sync.md). A test under load also saw
+it with about 65 late commits, and it is not known why the leader declined those. The latency of the 48 clones was not profiled.
 
 ## What went wrong
 

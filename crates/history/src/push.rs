@@ -18,9 +18,6 @@ use crate::{
     PreparedMerge, PushPolicy, Result, TableWrites, Upgrade, WriteIndex,
 };
 
-/// The leader resolves no conflict of a push with more rows than this.
-const MAX_RESOLVED_ROW_COUNT: usize = 1000;
-
 /// A push whose CHECK constraints may compare more bytes than this delays other pushes noticeably.
 const EXPENSIVE_CHECK_COST: u64 = 1 << 24;
 
@@ -200,15 +197,8 @@ impl History {
     }
 
     fn merge_group(&self, state: &mut BatchOutcome, pushes: &[&Push], time: i64) -> PushResult {
-        let is_prepared = pushes.iter().any(|push| push.prepared.is_some());
-        match self.merge_members(
-            &state.branch,
-            &state.index,
-            pushes,
-            state.staged.as_ref(),
-            time,
-            is_prepared,
-        ) {
+        let staged = state.staged.as_ref();
+        match self.merge_members(&state.branch, &state.index, pushes, staged, time, false) {
             Ok(MergeOutcome::Merged(merged)) => state.add_merged(*merged),
             Ok(MergeOutcome::Unchanged) => {
                 PushResult::Accepted { entry_index: state.branch.tip.index }
@@ -218,6 +208,7 @@ impl History {
         }
     }
 
+    /// Only with `is_expensive`, or to catch up a preparation, may CHECK constraints exceed [`EXPENSIVE_CHECK_COST`].
     fn merge_members(
         &self,
         branch: &Branch,
@@ -243,9 +234,10 @@ impl History {
                     Ok(MergeOutcome::Merged(merged))
                 }
                 // Another push has written the cells since, or a repeated one has been accepted.
-                _ => merge(&Push { prepared: None, ..Push::clone(push) }, false),
+                _ => merge(&Push { prepared: None, ..Push::clone(push) }, is_expensive),
             };
         }
+        let is_expensive = is_expensive || pushes.iter().any(|push| push.prepared.is_some());
         self.merge_and_resolve_members(branch, index, pushes, staged, time, is_expensive)
     }
 
@@ -262,9 +254,7 @@ impl History {
             pushes.iter().flat_map(|push| push.commits.iter().map(|c| (c.clone(), push.token_id)));
         let (commits, token_ids): (Vec<_>, Vec<_>) = commits.unzip();
         let policy = match pushes {
-            [push] if push.claim_guard.is_none() && push.count_rows() <= MAX_RESOLVED_ROW_COUNT => {
-                push.policy.as_ref()
-            }
+            [push] if push.claim_guard.is_none() => push.policy.as_ref(),
             _ => None,
         };
         let request = MergeRequest {

@@ -21,7 +21,8 @@ pub(super) struct PushPlan<'a> {
     pub claim: Option<&'a Claim>,
     /// The mirror whose entries the last request asks for.
     pub target: Option<&'a PullTarget>,
-    /// Lets the remote resolve the conflicts of the last request. A later commit could end those of others.
+    /// Lets the remote resolve the conflicts of the last request. A later commit could end those of another
+    /// one, so that has the policy only once it cannot grow any more.
     pub policy: Option<&'a PushPolicy>,
     /// The schema to push at, if that is not the clone's own.
     pub schema: Option<(SchemaVersion, ChainHash)>,
@@ -36,19 +37,26 @@ pub(super) fn push_batches(
     has_unanswered_attempt: &mut bool,
 ) -> StepResult<ReceivedReply> {
     let (mut size, mut conflicted) = (RequestSize::new(pending), None);
+    let mut batch_policy = None;
     loop {
         let (batch, rest) = pending.split_at(size.commit_count);
+        let can_add_policy = plan.policy.is_some() && batch_policy.is_none();
+        let policy = plan.policy;
         let plan = if rest.is_empty() {
             plan
         } else {
-            PushPlan { schema: plan.schema, ..PushPlan::default() }
+            PushPlan { schema: plan.schema, policy: batch_policy, ..PushPlan::default() }
         };
         let received = match push_batch(exchange, (batch, rest), plan, has_unanswered_attempt) {
             Err(Interruption::Failure(error)) if error.get_code() == ErrorCode::Limit => {
                 match conflicted {
                     None if size.try_shrink() => continue,
                     None if plan.claim.is_none() => return Err(add_size_hint(error, batch).into()),
-                    conflicted => return conflicted.ok_or(error.into()),
+                    Some((commit_count, _)) if can_add_policy => {
+                        (size.commit_count, batch_policy) = (commit_count, policy);
+                        continue;
+                    }
+                    conflicted => return conflicted.map(|(_, it)| it).ok_or(error.into()),
                 }
             }
             result => result?,
@@ -56,9 +64,15 @@ pub(super) fn push_batches(
         match (&received.reply.push_status, &mut exchange.remote.identity) {
             (Some(PushStatus::Accepted(_)), _) if !rest.is_empty() => {
                 (pending, size, conflicted) = (rest, RequestSize::new(rest), None);
+                batch_policy = None;
             }
-            (Some(PushStatus::Conflicted(_)), _) if size.try_grow(pending) => {
-                conflicted = Some(received);
+            (Some(PushStatus::Conflicted(_)), _)
+                if batch_policy.is_none() && size.try_grow(pending) =>
+            {
+                conflicted = Some((batch.len(), received));
+            }
+            (Some(PushStatus::Conflicted(_)), _) if can_add_policy && !rest.is_empty() => {
+                (conflicted, batch_policy) = (Some((batch.len(), received)), policy);
             }
             (Some(PushStatus::Fenced { push_epoch }), Some(identity))
                 if *push_epoch > identity.push_epoch =>

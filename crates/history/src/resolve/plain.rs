@@ -21,6 +21,9 @@ use crate::{
     WriteId, find_tips,
 };
 
+/// The remote resolves a push with at most this many conflicts, because its reply has the resolving commit.
+const MAX_RESOLVED_CONFLICT_COUNT: usize = 1000;
+
 /// Asks the remote to resolve the plain conflicts of a push.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PushPolicy {
@@ -66,7 +69,7 @@ impl WriteReport {
 
 impl History {
     /// Merges the commits of `request`, which have the conflicts `conflicted`, together with a commit that
-    /// resolves those by `policy`. Returns `None` if a conflict is not plain.
+    /// resolves those by `policy`. Returns `None` if a conflict is not plain, or if there are too many.
     pub(crate) fn resolve_plain_conflicts(
         &self,
         branch: &Branch,
@@ -102,7 +105,8 @@ impl History {
                 ..ConflictedMerge::new(self, branch, timeline, round_request, conflicted)
             };
             let conflicts = &conflicted.conflicts;
-            if !self.are_plain(branch, &conflicted.conflicts)?
+            if conflict_count + conflicts.len() > MAX_RESOLVED_CONFLICT_COUNT
+                || !self.are_plain(branch, &conflicted.conflicts)?
                 || Sides::run(&merge, |it| Ok(!it.writes.reader.recovery_grafts.is_empty()))?
                 || resolution.choose_unattended(&merge, conflicts, policy.winner)? < conflicts.len()
             {

@@ -133,6 +133,7 @@ impl PushMerger {
         self.metrics.merge_duration.record(start_time.elapsed());
         match statuses.map(|mut statuses| statuses.remove(0)) {
             Some(Ok(status @ PushStatus::Accepted(_))) => Ok(Some(status)),
+            Some(Err(ServerError::History(HistoryError::ExpensiveCheck))) => Ok(None),
             Some(status) if pushes.len() == 1 => status.map(Some),
             _ => Ok(None),
         }

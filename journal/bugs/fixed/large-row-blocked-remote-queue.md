@@ -19,7 +19,7 @@ Unchanged cells cost the rate of memory, an eighth of that. They are not free, b
 ## Cost
 
 A script can make the leader rewrite about four times as many bytes of rows (not timed). The queue's script passes with a row of 1.5 MB and fails with one of 2 MB,
-which stays open as clone/row_of_megabytes_blocks_remote_queue.sh.
+which [a later fix](row-size-counts-against-script.md) has lifted.
 
 ## Tests
 

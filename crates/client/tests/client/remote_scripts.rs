@@ -232,6 +232,56 @@ fn script_that_breaks_the_staged_migration_fails_alone() {
 }
 
 #[test]
+fn scripts_that_recompute_a_staged_aggregate_take_each_issue_once_beside_pushes() {
+    const TOTALS: &str = "
+        CREATE TABLE totals (is_taken INTEGER PRIMARY KEY, n INTEGER, CHECK (NOT is_taken OR n <= 6));
+        INSERT INTO totals SELECT is_taken, count(*) FROM jobs GROUP BY is_taken";
+    const TAKE_JOB: &str = "UPDATE jobs SET is_taken = 1, token = random()
+        WHERE id = (SELECT id FROM jobs WHERE NOT is_taken ORDER BY id LIMIT 1) RETURNING id";
+    let schema = "CREATE TABLE jobs (id INTEGER PRIMARY KEY, is_taken INTEGER, token INTEGER);
+        CREATE TABLE notes (id INTEGER PRIMARY KEY)";
+    let rows = "INSERT INTO jobs WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)
+        SELECT i, 0, NULL FROM n LIMIT 100000";
+    let remote = Remote::start(&[schema, TOTALS], rows);
+    let (admin, writer) = (remote.create_clone("admin"), remote.create_clone("writer"));
+    let clones = ["ada", "bob", "eve"].map(|name| remote.create_clone(name));
+    admin.migrate_to(2);
+    admin.push(PushOptions { upgrade: UpgradeMode::Stage, ..PushOptions::default() }).unwrap();
+    let results = std::thread::scope(|scope| {
+        let take_job = |clone| run_on_remote(clone, TAKE_JOB).map_err(|error| error.get_code());
+        let agents = clones.iter().cycle().take(9).map(|it| scope.spawn(move || take_job(it)));
+        let agents = agents.collect_vec();
+        // Every tenth push makes the first pass of a script stale.
+        for id in (1..=50).take_while(|_| !agents.iter().all(|agent| agent.is_finished())) {
+            writer.commit_sql(&format!("INSERT INTO notes VALUES ({id})"));
+            if id % 10 == 1 {
+                writer.commit_sql(&format!("UPDATE jobs SET token = {id} WHERE id = 100000"));
+            }
+            writer.sync();
+        }
+        let results = agents.into_iter().map(|agent| agent.join().unwrap());
+        results.sorted_by_key(|it| it.clone().ok()).collect_vec()
+    });
+    let jobs = (1..=6).map(|id| Ok(id.to_string()));
+    let expected = vec![Err(ErrorCode::Constraint); 3].into_iter().chain(jobs);
+    assert_eq!(results, expected.collect_vec());
+    admin.push(PushOptions { upgrade: UpgradeMode::Switch, ..PushOptions::default() }).unwrap();
+    admin.sync();
+    assert_eq!(admin.query("SELECT n FROM totals"), "99994, 6");
+}
+
+#[test]
+fn script_updates_one_cell_of_a_row_of_any_size() {
+    let schema = "CREATE TABLE jobs (id INTEGER PRIMARY KEY, owner TEXT, log BLOB)";
+    let remote = Remote::start(&[schema], "INSERT INTO jobs VALUES (1, NULL, zeroblob(30000000))");
+    let clone = remote.create_clone("clone");
+    let script = "UPDATE jobs SET owner = 'ada'
+        WHERE id = (SELECT min(id) FROM jobs WHERE owner IS NULL) RETURNING id";
+    assert_eq!(run_on_remote(&clone, script).unwrap(), "1");
+    assert_eq!(clone.query("SELECT owner, length(log) FROM jobs"), "ada|30000000");
+}
+
+#[test]
 fn repeated_request_returns_the_same_rows_after_a_failover_a_restart_and_an_upgrade() {
     let mut remote =
         Remote::start_on(TestCluster::start_for_failover(), &TRACKER_MIGRATIONS, TRACKER_ROWS);

@@ -5,7 +5,7 @@
 //! (`rehearsal`), which loads its chunks and measures its work. A cheap push then goes to the pipeline.
 //! An expensive one waits in a queue of its branch (`queues`) for a `preparation`, as does every late one.
 //!
-//! The lock order is a log's `preparation_locks`, then its `switch_lock`.
+//! The lock order is a log's `preparation_locks` or `script_lock`, then its `switch_lock`.
 
 mod preparation;
 mod queues;
@@ -57,7 +57,7 @@ impl PushScheduler {
     /// Like [`Self::process_push`], for scripts.
     pub async fn process_scripts(&self, state: &State, call: ScriptCall) -> Result<ScriptStatus> {
         self.preparer.cluster.get_leadership()?;
-        process_scripts(&self.preparer.pipeline, state, call).await
+        process_scripts(&self.preparer, state, call).await
     }
 
     /// Returns the status of a push, once the head that it rests on is committed. `state` is any

@@ -119,7 +119,7 @@ impl Default for PreparationLimits {
 }
 
 impl PreparationLimits {
-    async fn acquire_permit(&self, is_long: bool) -> OwnedSemaphorePermit {
+    pub async fn acquire_permit(&self, is_long: bool) -> OwnedSemaphorePermit {
         let limit = if is_long { &self.long } else { &self.short };
         Arc::clone(limit).acquire_owned().await.expect("the semaphore is never closed")
     }
@@ -269,9 +269,9 @@ impl Preparer {
             let Some(preparation) = preparation? else { return Ok(CatchUp::NeedsLongPermit) };
             match preparation {
                 Preparation::Ready(prepared) => {
-                    let roots = list_roots(prepared.list_trees());
+                    let trees = prepared.list_trees();
                     group.pushes[0].prepared = Some(*prepared);
-                    self.store_roots(roots).await?;
+                    self.store_trees(trees).await?;
                 }
                 Preparation::Divided(parts) => {
                     return Ok(CatchUp::Ended(GroupOutcome::Divided(parts)));
@@ -372,8 +372,9 @@ impl Preparer {
         Ok((!budget.is_exceeded()).then_some(preparation))
     }
 
-    /// Makes the written chunks under `roots` durable on this node and on a quorum.
-    async fn store_roots(&self, roots: Vec<ChunkHash>) -> Result<()> {
+    /// Makes the written chunks of `trees` durable on this node and on a quorum.
+    pub async fn store_trees(&self, trees: Vec<Tree>) -> Result<()> {
+        let roots = list_roots(trees);
         if roots.is_empty() {
             return Ok(());
         }

@@ -4,13 +4,15 @@
 //! script only for a short time. The script then runs on by itself, which warms the caches or finds
 //! that it exceeds the budget, and its result is discarded.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Commit, CommitContent, CommitSeries, History};
 use anabranch_protocol::{ScriptOutcome, ScriptRequest};
-use anabranch_sql::{ScriptEngine, ScriptFailure, SqlError, Transaction};
+use anabranch_sql::{ReadSet, ScriptEngine, ScriptFailure, SqlError, Transaction};
+use anabranch_table::TableId;
 use anabranch_tree::DeltaScope;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
@@ -151,18 +153,13 @@ impl Batch {
     fn run_tasks(&self, history: &History, engine: &mut ScriptEngine, set_idle: impl FnOnce()) {
         let mut series = CommitSeries::new(history, self.branch.clone());
         for (position, task) in self.tasks.iter().enumerate() {
-            let result = catch_panic(|| Ok(run_task(engine, &mut series, task)));
+            let result = catch_panic(|| Ok(run_task(engine, &mut series, task, None)));
             let result = result.unwrap_or_else(|error| {
                 *engine = ScriptEngine::new(history.get_nodes().clone());
                 Err(error)
             });
             let (now, mut progress) = (Instant::now(), self.progress.lock());
-            let result = match result {
-                Err(error) if !error.is_local() => {
-                    Ok((Err(ScriptFailure::new(error.get_code(), error)), None))
-                }
-                result => result,
-            };
+            let result = result.or_else(convert_task_error);
             if let Some(sender) = progress.overrun.take() {
                 set_idle();
                 let failure = result.ok().and_then(|(outcome, _)| outcome.err());
@@ -185,7 +182,21 @@ impl Batch {
     }
 }
 
-fn run_task(engine: &mut ScriptEngine, series: &mut CommitSeries, task: &Task) -> TaskResult {
+/// Makes `error` the outcome of its task, unless its cause lies in this node.
+pub(super) fn convert_task_error(error: ServerError) -> TaskResult {
+    match error.is_local() {
+        true => Err(error),
+        false => Ok((Err(ScriptFailure::new(error.get_code(), error)), None)),
+    }
+}
+
+/// Runs `task` on the rows of `series`, and adds the tables that it reads to `read_tables`, if that is given.
+pub(super) fn run_task(
+    engine: &mut ScriptEngine,
+    series: &mut CommitSeries,
+    task: &Task,
+    read_tables: Option<&mut BTreeSet<TableId>>,
+) -> TaskResult {
     if let Some(failure) = &task.failure {
         return Ok((Err(failure.clone()), None));
     }
@@ -194,7 +205,14 @@ fn run_task(engine: &mut ScriptEngine, series: &mut CommitSeries, task: &Task) -
         (&request.scripts[task.index], get_wall_time().as_micros() as i64);
     let salt = [&request.id.clone.0[..], &nonce.to_le_bytes()].concat();
     let mut transaction = Transaction::with_start_time(series.get_rows()?, time, &salt);
-    let output = match engine.run_script(&mut transaction, script) {
+    // A script of one statement has no `read_set`.
+    transaction.last_reads = read_tables.is_some().then(ReadSet::default);
+    let result = engine.run_script(&mut transaction, script);
+    if let Some(tables) = read_tables {
+        let reads = transaction.read_set.iter().chain(&transaction.last_reads);
+        tables.extend(reads.flat_map(|it| it.tables.keys()));
+    }
+    let output = match result {
         Ok(output) => output,
         Err(error) => return Ok((Err(convert_script_error(error)?), None)),
     };

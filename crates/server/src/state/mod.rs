@@ -80,6 +80,8 @@ pub(crate) struct BranchLog {
     pub requests: RequestTable,
     /// A preparation of late or bulk pushes holds those of its related tables. Another one would invalidate it.
     pub preparation_locks: Arc<TableLocks>,
+    /// Held while a script is prepared, because each one would invalidate the preparation of the next.
+    pub script_lock: Arc<tokio::sync::Mutex<()>>,
     /// Shared by all pushes. A switch that needs recomputation, or a preparation that cannot catch up,
     /// holds it exclusively, so that the head stays unchanged while the pipeline serves other branches.
     pub switch_lock: Arc<tokio::sync::RwLock<()>>,
@@ -114,6 +116,7 @@ impl BranchLog {
             resumption_indexes: Vec::new(),
             requests: RequestTable::default(),
             preparation_locks: Arc::default(),
+            script_lock: Arc::default(),
             switch_lock: Arc::default(),
         }
     }

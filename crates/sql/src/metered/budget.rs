@@ -21,6 +21,9 @@ const LOOKUP_UNIT_COUNT: u64 = 100;
 /// It covers the merge and the replication of the row, and allows fewer than 1,000 rows.
 const WRITTEN_ROW_UNIT_COUNT: u64 = 1000;
 const BYTES_PER_UNIT: u64 = 8;
+/// The size of a stored row is not the script's work, so this many times the largest one that it meets is
+/// free. An update of a row that a subquery selects reads or copies it up to five times.
+const FREE_ROW_COPY_COUNT: usize = 8;
 
 /// The length of a text or blob that an expression reads or computes.
 pub(crate) const MAX_VALUE_BYTES: usize = 256 << 10;
@@ -33,6 +36,9 @@ struct Budget {
     remaining_count: Option<u64>,
     /// The thread's processor time at which the script fails.
     deadline: Duration,
+    /// The size of the largest stored row so far, and what remains of its [`FREE_ROW_COPY_COUNT`] copies.
+    max_row_bytes: usize,
+    free_row_bytes: usize,
     /// Whether SQLite gets no more memory once a charge has failed.
     fails_allocations: bool,
     /// The connection of the running statement, or null.
@@ -78,6 +84,8 @@ pub(super) fn run_with_budget<T>(
     BUDGET.set(Some(Budget {
         remaining_count: Some(UNIT_COUNT),
         deadline: get_processor_time() + MAX_SCRIPT_PROCESSOR_TIME,
+        max_row_bytes: 0,
+        free_row_bytes: 0,
         fails_allocations: false,
         connection: std::ptr::null_mut(),
     }));
@@ -103,6 +111,24 @@ pub(super) fn charge_bytes(byte_count: usize) -> Result<(), SqlError> {
     charge_work(byte_count as u64 / BYTES_PER_UNIT)
 }
 
+/// Charges `unit_count`, and one read or copy of a stored row with `byte_count` bytes.
+#[inline]
+fn charge_stored_row(unit_count: u64, byte_count: usize) -> Result<(), SqlError> {
+    let charged_bytes = edit_budget(|budget| {
+        if byte_count > budget.max_row_bytes {
+            let added_bytes = FREE_ROW_COPY_COUNT * (byte_count - budget.max_row_bytes);
+            let added_budgets = added_bytes as f64 / (BYTES_PER_UNIT * UNIT_COUNT) as f64;
+            budget.deadline += MAX_SCRIPT_PROCESSOR_TIME.mul_f64(added_budgets);
+            budget.free_row_bytes += added_bytes;
+            budget.max_row_bytes = byte_count;
+        }
+        let free_bytes = budget.free_row_bytes.min(byte_count);
+        budget.free_row_bytes -= free_bytes;
+        (byte_count - free_bytes) as u64
+    });
+    charged_bytes.map_or(Ok(()), |count| charge_work(unit_count + count / BYTES_PER_UNIT))
+}
+
 /// Also checks the processor time.
 pub(crate) fn charge_instructions(instruction_count: u64) -> Result<(), SqlError> {
     let is_late = BUDGET.get().is_some_and(|budget| get_processor_time() > budget.deadline);
@@ -111,13 +137,13 @@ pub(crate) fn charge_instructions(instruction_count: u64) -> Result<(), SqlError
 
 #[inline]
 pub(crate) fn charge_read_row(byte_count: usize) -> Result<(), SqlError> {
-    charge_work(READ_ROW_UNIT_COUNT + byte_count as u64 / BYTES_PER_UNIT)
+    charge_stored_row(READ_ROW_UNIT_COUNT, byte_count)
 }
 
 /// Charges a search of a tree that has found a row with `byte_count` bytes.
 #[inline]
 pub(crate) fn charge_lookup(byte_count: usize) -> Result<(), SqlError> {
-    charge_work(LOOKUP_UNIT_COUNT + byte_count as u64 / BYTES_PER_UNIT)
+    charge_stored_row(LOOKUP_UNIT_COUNT, byte_count)
 }
 
 /// Like [`charge_lookup`], for a row that has been decoded.
@@ -132,7 +158,8 @@ pub(crate) fn charge_written_row(
     byte_count: usize,
     unchanged_byte_count: usize,
 ) -> Result<(), SqlError> {
-    charge_bytes(unchanged_byte_count)?;
+    // The count covers the old and the new row.
+    (0..2).try_for_each(|_| charge_stored_row(0, unchanged_byte_count / 2))?;
     charge_work(WRITTEN_ROW_UNIT_COUNT + byte_count.saturating_sub(unchanged_byte_count) as u64)
 }
 

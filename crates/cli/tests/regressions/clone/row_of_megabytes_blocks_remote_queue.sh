@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A script on the remote assigns one short cell of a row with 3 MB, so the agents can take that issue and the later ones.
-# Cause: an update copies the whole row, which counts against the script's budget. CONTROL=1 uses a row with 1 kB.
+# CONTROL=1 uses a row with 1 kB.
 . "$(dirname "$0")/../common.sh"
 byte_count=3000000; [ -z "${CONTROL:-}" ] || byte_count=1000
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT, description TEXT); CREATE INDEX issues_by_owner ON issues (owner, id)" \

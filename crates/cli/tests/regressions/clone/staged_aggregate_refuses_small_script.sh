@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A script that inserts one row runs on the remote while a migration with a GROUP BY over that table is staged, as a push does.
-# Cause: the round charges the propagation of the staged version to the script's merge, and has no slower path for a script.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE events (id INTEGER PRIMARY KEY, kind TEXT)" "$(render_series 200000) INSERT INTO events SELECT i, 'opened' FROM series" a b

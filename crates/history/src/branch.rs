@@ -303,7 +303,12 @@ impl Branch {
 
     /// Writes the tree nodes that are only in memory, without a sync, and frees them if they are many.
     pub fn spill_trees(&mut self, nodes: &NodeStore) -> Result<()> {
-        if self.get_unpersisted_bytes() > MAX_UNPERSISTED_SIZE {
+        self.spill_trees_above(nodes, MAX_UNPERSISTED_SIZE)
+    }
+
+    /// Like [`Self::spill_trees`], where the nodes are many from `max_size` bytes on.
+    pub(crate) fn spill_trees_above(&mut self, nodes: &NodeStore, max_size: u64) -> Result<()> {
+        if self.get_unpersisted_bytes() > max_size {
             let mut trees = Vec::new();
             self.visit_trees(&mut |tree| trees.push(tree.clone()));
             persist_trees(nodes, &trees)?;

@@ -11,6 +11,7 @@
 mod amendment;
 mod assignment;
 mod base_view;
+mod batch_merge;
 mod branch;
 mod changeset;
 mod claim_guard;
@@ -49,6 +50,7 @@ mod timeline;
 
 pub use amendment::{Amendment, AmendmentKind};
 pub use assignment::Assignment;
+pub use batch_merge::{BatchMerge, BatchResult};
 pub use branch::{Branch, VersionInfo};
 pub use changeset::{
     BulkRowMetadata, BulkWrite, CellChange, Changeset, InsertedChild, ObservedBase, ObservedParent,

@@ -7,6 +7,7 @@ pub(crate) use anabranch_history::find_tips;
 use anabranch_history::{Branch, Commit, Entry, EntryKind, Parent};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, NodeStore};
+use itertools::Itertools;
 
 pub(crate) use self::batches::{
     MAX_BATCH_SIZE, RequestSize, count_batch_commits, estimate_decoded_size,
@@ -23,6 +24,43 @@ pub(crate) struct PendingCommit {
     pub end_position: u64,
 }
 
+/// A batch of a [`PendingLog`] ends with the entry at which it has this many commits, or this encoded size.
+const MAX_MERGED_COMMIT_COUNT: usize = 4096;
+const MAX_MERGED_SIZE: usize = 16 << 20;
+
+/// The commits that [`list_pending_commits`] returns, for a caller that does not hold them all.
+#[derive(Clone, Copy)]
+pub(crate) struct PendingLog<'a> {
+    pub nodes: &'a NodeStore,
+    pub branch: &'a Branch,
+    pub state: &'a BranchState,
+    pub index: u64,
+}
+
+impl PendingLog<'_> {
+    pub fn list_commits(self) -> Result<Vec<PendingCommit>> {
+        list_pending_commits(self.nodes, self.branch, self.state, self.index)
+    }
+
+    /// Returns the commits in batches of whole entries.
+    pub fn read_batches(self) -> Result<impl Iterator<Item = Result<Vec<PendingCommit>>>> {
+        let entries = read_pending_entries(self.nodes, self.branch, self.state, self.index)?;
+        Ok(entries.batching(|entries| {
+            let (mut batch, mut size) = (Vec::new(), 0);
+            while batch.len() < MAX_MERGED_COMMIT_COUNT && size < MAX_MERGED_SIZE {
+                let commits = match entries.next() {
+                    Some(Ok(commits)) => commits,
+                    None => break,
+                    error => return error,
+                };
+                size += commits.iter().map(|it| it.commit.as_bytes().len()).sum::<usize>();
+                batch.extend(commits);
+            }
+            (!batch.is_empty()).then_some(Ok(batch))
+        }))
+    }
+}
+
 /// Returns the commits of `branch` after the entry with `index`, ancestors first. An entry that a
 /// remote wrote is included as a header, because later commits name it as a parent.
 pub(crate) fn list_pending_commits(
@@ -31,6 +69,16 @@ pub(crate) fn list_pending_commits(
     state: &BranchState,
     index: u64,
 ) -> Result<Vec<PendingCommit>> {
+    read_pending_entries(nodes, branch, state, index)?.flatten_ok().collect()
+}
+
+/// Like [`list_pending_commits`], one entry at a time.
+fn read_pending_entries(
+    nodes: &NodeStore,
+    branch: &Branch,
+    state: &BranchState,
+    index: u64,
+) -> Result<impl Iterator<Item = Result<Vec<PendingCommit>>>> {
     let entries = branch.read_entries(nodes, index + 1..=u64::MAX, Direction::Forward)?;
     let log_version = branch.get_version_at(state.published.index);
     let mut copied_upgrades = Vec::new();
@@ -41,14 +89,13 @@ pub(crate) fn list_pending_commits(
             copied_upgrades.push((info.entry_index, version));
         }
     }
-    let mut pending = Vec::new();
-    for entry in entries {
+    Ok(entries.map(move |entry| {
         let entry = entry?;
         branch.require_trees(&entry)?;
         let commits = entry.commits.iter().map(|accepted| accepted.commit.clone());
         let commits = commits.zip(entry.first_position + 1..);
-        pending
-            .extend(commits.map(|(commit, end_position)| PendingCommit { commit, end_position }));
+        let commits = commits.map(|(commit, end_position)| PendingCommit { commit, end_position });
+        let mut pending = Vec::from_iter(commits);
         if entry.get_index() <= state.published.index {
             copied_upgrades.retain(|&(upgrade_index, _)| upgrade_index > entry.get_index());
             let mut late_versions = list_repeated_checks(branch, state, &entry, index);
@@ -58,8 +105,8 @@ pub(crate) fn list_pending_commits(
                 end_position: entry.get_end_position(),
             });
         }
-    }
-    Ok(pending)
+        Ok(pending)
+    }))
 }
 
 /// Returns the migrations for which `entry` has late commits. A log that ends with the entry at `common_index`,
@@ -86,10 +133,31 @@ pub(crate) fn list_unacknowledged_commits(
     head: &Branch,
     state: &BranchState,
 ) -> Result<Vec<PendingCommit>> {
+    read_unacknowledged_commits(nodes, head, state)?.collect()
+}
+
+/// Like [`list_unacknowledged_commits`], in the memory of one entry.
+fn read_unacknowledged_commits(
+    nodes: &NodeStore,
+    head: &Branch,
+    state: &BranchState,
+) -> Result<impl Iterator<Item = Result<PendingCommit>>> {
+    let index = find_last_acknowledged_index(nodes, head, state)?;
+    let entries = index.map(|index| read_pending_entries(nodes, head, state, index)).transpose()?;
+    let commits = entries.into_iter().flatten().flatten_ok();
+    Ok(commits.filter_ok(|commit| !commit.is_acknowledged(state)))
+}
+
+/// Returns the index of the entry that the unacknowledged commits follow, unless there is none of those.
+fn find_last_acknowledged_index(
+    nodes: &NodeStore,
+    head: &Branch,
+    state: &BranchState,
+) -> Result<Option<u64>> {
     if state.progress.common_index >= state.published.index
         && state.progress.pushed_position >= head.get_end_position()
     {
-        return Ok(Vec::new());
+        return Ok(None);
     }
     // A clone that pushes without pulling has any number of acknowledged entries to skip.
     let mut index = head.get_tip().index;
@@ -104,9 +172,7 @@ pub(crate) fn list_unacknowledged_commits(
     if state.progress.common_index < state.published.index {
         index = state.progress.common_index;
     }
-    let mut pending = list_pending_commits(nodes, head, state, index)?;
-    pending.retain(|commit| !commit.is_acknowledged(state));
-    Ok(pending)
+    Ok(Some(index))
 }
 
 impl AsRef<Commit> for PendingCommit {
@@ -135,6 +201,13 @@ impl crate::storage::Workspace {
     /// Returns the commits of the current branch that the upstream has not acknowledged.
     pub(crate) fn list_unacknowledged_commits(&self) -> Result<Vec<PendingCommit>> {
         list_unacknowledged_commits(self.stores.get_nodes(), self.get_head(), &self.state.branch)
+    }
+
+    /// Like [`Self::list_unacknowledged_commits`], in the memory of one entry.
+    pub(crate) fn read_unacknowledged_commits(
+        &self,
+    ) -> Result<impl Iterator<Item = Result<PendingCommit>>> {
+        read_unacknowledged_commits(self.stores.get_nodes(), self.get_head(), &self.state.branch)
     }
 
     /// Returns whether the current branch has such a commit, without reading its log.

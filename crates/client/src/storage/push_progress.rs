@@ -54,24 +54,21 @@ impl PushProgress {
         Self::new(index, position, branch.get_commit_count(), branch.get_version())
     }
 
-    /// Returns the progress after a pull that put `remaining` on top of the upstream's state
-    /// `target`. Each remaining commit is given with whether it is acknowledged.
-    pub fn rebase<'a>(
-        &self,
-        target: &Branch,
-        remaining: impl IntoIterator<Item = (&'a Commit, bool)>,
-    ) -> Self {
+    /// Returns the progress after a pull of the upstream's state `target`, before [`Self::add_remaining`].
+    pub fn rebase(&self, target: &Branch) -> Self {
         let mut rebased = Self::from_published(target);
         rebased.upstream_version = rebased.upstream_version.max(self.upstream_version);
-        for (commit, is_acknowledged) in remaining {
-            if is_acknowledged {
-                rebased.acknowledging_entry = self.acknowledging_entry;
-                rebased.mark_acknowledged(commit, rebased.pushed_position + 1);
-            } else if self.last_commits_in_doubt.contains(&commit.id()) {
-                rebased.last_commits_in_doubt = vec![commit.id()];
-            }
-        }
         rebased
+    }
+
+    /// Records that a pull has put `commit` next on top of the upstream's state. `former` is the progress before it.
+    pub fn add_remaining(&mut self, former: &Self, commit: &Commit, is_acknowledged: bool) {
+        if is_acknowledged {
+            self.acknowledging_entry = former.acknowledging_entry;
+            self.mark_acknowledged(commit, self.pushed_position + 1);
+        } else if former.last_commits_in_doubt.contains(&commit.id()) {
+            self.last_commits_in_doubt = vec![commit.id()];
+        }
     }
 
     pub fn get_acknowledging_entry(&self) -> Option<EntryReference> {

@@ -8,12 +8,14 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{Commit, Conflict, HistoryError};
 use anabranch_mirror::{Mirror, MirrorError, MissingHistory, VersionRange};
 use anabranch_table::SchemaVersion;
+use itertools::Itertools;
 
 use super::exchange::{Exchange, Interruption, StepResult};
 use super::log_retention::{find_longer_log, retain_own_log};
 use super::push::Refusal;
 use super::round_trip::{FetchedMirror, PullTarget, fetch_mirror};
 use crate::merging::{MergeSource, Merging, keep_undeliverable_commits};
+use crate::pending::PendingCommit;
 use crate::remote::{create_version_error, require_common_chain, require_same_version};
 use crate::storage::{BranchState, Workspace};
 use crate::{ConflictPolicy, Error, Result, VersionError};
@@ -29,6 +31,26 @@ impl Workspace {
         let oldest = commits.filter_map(Commit::get_oldest_written_version).fold(newest, Ord::min);
         VersionRange { oldest, newest }
     }
+}
+
+/// What a pull needs to know of the unacknowledged commits, which may be too large to hold at once.
+#[derive(Default)]
+struct PendingSummary {
+    has_commits: bool,
+    visible_count: u64,
+    /// One that writes to the oldest version.
+    oldest_writer: Option<Commit>,
+}
+
+fn summarize_pending_commits(workspace: &Workspace) -> Result<PendingSummary> {
+    let add_commit = |summary: PendingSummary, PendingCommit { commit, .. }| PendingSummary {
+        has_commits: true,
+        visible_count: summary.visible_count + u64::from(commit.is_visible()),
+        oldest_writer: (summary.oldest_writer.into_iter().chain([commit]))
+            .filter(|it| it.get_oldest_written_version().is_some())
+            .min_by_key(Commit::get_oldest_written_version),
+    };
+    workspace.read_unacknowledged_commits()?.fold_ok(PendingSummary::default(), add_commit)
 }
 
 /// Pulls, using `fetched` if a push has brought the entries. `refusal` is the remote's answer to
@@ -73,13 +95,12 @@ fn fetch_and_merge(
         if refusal.as_ref().is_some_and(|refusal| refusal.tip != head.get_tip()) {
             return Err(Interruption::Restart);
         }
-        let pending = exchange.update.list_unacknowledged_commits()?;
-        let pending: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
-        let mut range = exchange.update.get_pull_range(&pending);
+        let pending = summarize_pending_commits(exchange.update)?;
+        let mut range = exchange.update.get_pull_range(&pending.oldest_writer);
         range.oldest = refusals.iter().map(|it| it.version).fold(range.oldest, Ord::min);
         fetched.take_if(|fetched| fetched.range != range);
         let Some(current) = &mut fetched else {
-            let target = PullTarget::new(exchange.update, range, !pending.is_empty())?;
+            let target = PullTarget::new(exchange.update, range, pending.has_commits)?;
             let entry = exchange.update.state.branch.get_last_upstream_entry();
             let fetch = |remote: &mut _, stores: &_| fetch_mirror(remote, stores, &target, entry);
             (fetched, missing) = (Some(exchange.call_remote(fetch)?), MissingHistory::default());
@@ -153,7 +174,7 @@ pub(super) fn pull_older_version(
 fn merge_mirror(
     exchange: &mut Exchange,
     mirror: &Mirror,
-    pending: &[Commit],
+    pending: &PendingSummary,
     policy: ConflictPolicy,
     refusals: &[Conflict],
 ) -> Result<()> {
@@ -161,7 +182,11 @@ fn merge_mirror(
     require_last_entry(exchange.update, mirror)?;
     let Exchange { update, connections, report, is_first_push, unpulled_resolution_count, .. } =
         exchange;
-    keep_undeliverable_commits(update, &mirror.branch, pending)?;
+    let is_undeliverable =
+        |it: &Commit| update.get_history().require_deliverable(&mirror.branch, it).is_err();
+    let commits = update.read_unacknowledged_commits()?.map_ok(|pending| pending.commit);
+    let undeliverable = commits.filter_ok(is_undeliverable).next().transpose()?;
+    keep_undeliverable_commits(update, &mirror.branch, undeliverable.as_slice())?;
     let mut known_count = update.state.branch.progress.pushed_commit_count;
     if can_adopt(update, mirror, pending)? {
         let upstream = update.state.branch.upstream.clone();
@@ -176,8 +201,7 @@ fn merge_mirror(
         let merged = merging.with_accepted_consequences(is_only_author).run(policy)?;
         report.record_resolution(update, merged.resolved_conflict_count, merged.writes)?;
         // The commits that the merge found in the mirror were delivered by an unanswered push.
-        let unpushed_count = pending.iter().filter(|commit| commit.is_visible()).count() as u64;
-        known_count += unpushed_count.saturating_sub(merged.merged_commit_count);
+        known_count += pending.visible_count.saturating_sub(merged.merged_commit_count);
     }
     known_count += std::mem::take(unpulled_resolution_count);
     report.pulled_commit_count += mirror.branch.get_commit_count().saturating_sub(known_count);
@@ -185,10 +209,10 @@ fn merge_mirror(
 }
 
 /// Returns whether the clone has no work to merge with `mirror`. `pending` are its unacknowledged commits.
-fn can_adopt(workspace: &Workspace, mirror: &Mirror, pending: &[Commit]) -> Result<bool> {
+fn can_adopt(workspace: &Workspace, mirror: &Mirror, pending: &PendingSummary) -> Result<bool> {
     // The mirror ends before an upgrade, and a commit may have been acknowledged after that.
     let last_entry = workspace.state.branch.get_last_upstream_entry();
-    Ok(pending.is_empty()
+    Ok(!pending.has_commits
         && last_entry.is_none_or(|it| it.index <= mirror.get_last_index())
         && mirror.branch.get_version() == workspace.get_version()
         && !workspace.get_working_set().is_dirty()

@@ -32,7 +32,14 @@ impl LogTimeline {
     /// other rows. The first lookup that needs an omitted write makes it index everything.
     /// `schemas` is a branch that has the versions of those commits.
     pub fn for_commits(history: &History, schemas: &Branch, commits: &[Commit]) -> Self {
-        let mut rows = HashSet::new();
+        let mut timeline = Self::default();
+        timeline.select_commits(history, schemas, commits);
+        timeline
+    }
+
+    /// Adds `commits` to those of [`Self::for_commits`], and forgets what is indexed.
+    pub fn select_commits(&mut self, history: &History, schemas: &Branch, commits: &[Commit]) {
+        let mut rows = self.indexed.get_mut().selected_rows.take().unwrap_or_default();
         for changeset in commits.iter().flat_map(|commit| commit.list_affected_changesets()) {
             let schema = history.get_schema(schemas, changeset.version).ok();
             for (row, write) in changeset.list_row_writes() {
@@ -42,8 +49,7 @@ impl LogTimeline {
                 );
             }
         }
-        let selected_rows = Some(rows);
-        Self { indexed: IndexedSuffix { selected_rows, ..IndexedSuffix::default() }.into() }
+        self.indexed = IndexedSuffix { selected_rows: Some(rows), ..Default::default() }.into();
     }
 
     /// Returns the number of records in memory.

@@ -144,16 +144,22 @@ impl WriteIndex {
         self.layers.iter().map(|layer| &**layer)
     }
 
+    /// Like [`WriteIndex::flush`], but writes the trees without a sync and keeps none of their nodes.
+    pub(crate) fn flush_to_store(&self, nodes: &NodeStore) -> Result<StoredWriteIndex> {
+        let mut stored = self.flush(nodes)?;
+        for partition in Arc::make_mut(&mut stored.partitions) {
+            persist_trees(nodes, [&partition.tree])?;
+            partition.tree = partition.tree.to_stored();
+        }
+        Ok(stored)
+    }
+
     /// Derives the whole index of `branch` from its log, and writes it without a sync.
     pub fn rebuild(nodes: &NodeStore, branch: &Branch) -> Result<StoredWriteIndex> {
         let mut index = Self::default();
         for batch in branch.read_entry_batches(nodes, 1..=u64::MAX, Direction::Forward)? {
             batch?.iter().for_each(|entry| index.add_entry(entry));
-            index = index.flush(nodes)?.into();
-            for partition in Arc::make_mut(&mut index.stored.partitions) {
-                persist_trees(nodes, [&partition.tree])?;
-                partition.tree = partition.tree.to_stored();
-            }
+            index = index.flush_to_store(nodes)?.into();
         }
         Ok(index.stored)
     }

@@ -6,7 +6,7 @@ mod published_results;
 
 use std::collections::HashSet;
 
-use anabranch_history::{Branch, CommitKind, Parent, Side};
+use anabranch_history::{Branch, Commit, CommitKind, LogTimeline, MergeRequest, Side};
 use anabranch_mirror::{Downloader, MissingHistory};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
@@ -14,12 +14,14 @@ use anabranch_tree::{Direction, Tree};
 use self::accepted_commits::require_no_accepted_commit;
 use self::legacy_abort::graft_replayed_commits;
 use self::published_results::require_published_results;
+use super::batches::{MergedSeries, list_short_series};
 use super::source_log::SourceLog;
 use super::{OrStop, Stage, StageMerger, StageResult};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
+use crate::merging::draft::DraftMerge;
 use crate::merging::undeliverable::require_deliverable_source;
-use crate::pending::{find_tips, list_pending_commits};
+use crate::pending::{PendingCommit, PendingLog, list_pending_commits};
 use crate::remote::require_common_chain;
 use crate::revisions::merge_selection;
 use crate::storage::{BranchState, Update, Workspace};
@@ -31,7 +33,7 @@ pub(super) fn merge_branch(
     new: &mut Workspace,
     name: &str,
     source_state: &BranchState,
-) -> Result<OrStop<StageResult>> {
+) -> Result<OrStop<MergedSeries>> {
     let old: &Workspace = merger.update;
     let (history, head) = (old.get_history(), old.get_head());
     let source: Branch = history.get_nodes().get_object(&source_state.head)?;
@@ -49,51 +51,40 @@ pub(super) fn merge_branch(
     let nodes = history.get_nodes();
     let mut log = SourceLog { nodes, branch: source, extend_log: &extend_log };
     let index = log.find_merge_base(head)?;
-    let pending = log.read_log(|log| list_pending_commits(nodes, log, source_state, index))?;
-    let mut commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
-    require_no_accepted_commit(merger, source_state, &commits)?;
-    require_deliverable_source(old, source_state, &commits)?;
-    if commits.iter().any(|commit| commit.has_legacy_writes()) {
-        let indexes = head.find_first_held_index(nodes)?.max(index + 1)..=head.get_tip().index;
-        let mut target_commits = Vec::new();
-        for entry in head.read_entries(nodes, indexes, Direction::Forward)? {
-            target_commits.extend(entry?.commits.iter().map(|accepted| accepted.commit.clone()));
-        }
-        graft_replayed_commits(name, &mut commits, &target_commits)?;
-    }
+    let short_series = log.read_log(|branch| {
+        list_short_series(PendingLog { nodes, branch, state: source_state, index })
+    })?;
     let source = log.branch;
-    let stage = Stage {
-        index: 0,
-        start: head,
-        start_parents: old.state.branch.list_parents(),
-        commits: &commits,
-        upgrades: &[],
-        incoming: (Side::Theirs, &source),
-        refusals: &[],
-        kind: CommitKind::Regular,
-        message: format!("Merge {name}"),
-        needs_commit: index < head.get_tip().index,
+    let merge = BranchMerge {
+        merger,
+        name,
+        log: PendingLog { nodes, branch: &source, state: source_state, index },
     };
-    let result = match merger.merge_stage(&stage)? {
-        Ok(result) if !result.commits.is_empty() => result,
-        Err(mut stop) if stop.get_version() < source.get_oldest_held_version() => {
-            stop.incoming_branch = load_older_version(
-                merger.update,
-                merger.connections,
-                &source,
-                source_state,
-                stop.get_version(),
-            )?;
-            return Ok(Err(stop));
+    let (mut source_ids, mut merged) = (HashSet::new(), None);
+    if short_series.is_none() {
+        let visit = |pending: &PendingCommit, _| _ = source_ids.insert(pending.commit.id());
+        merged = merger.merge_batches(head, merge.log, visit, |it| merge.create_commit(it))?;
+    }
+    let (merged, series) = match merged {
+        Some(merged) => merged,
+        None => {
+            let pending = short_series.map_or_else(|| merge.log.list_commits(), Ok)?;
+            let mut commits = Vec::from_iter(pending.into_iter().map(|pending| pending.commit));
+            let result = match merge.merge_at_once(&mut commits)? {
+                Ok(result) => result,
+                Err(stop) => return Ok(Err(stop)),
+            };
+            source_ids = commits.iter().map(Commit::id).collect();
+            merger.summarize_stage(result)
         }
-        other => return Ok(other),
     };
-    require_published_results(old, (name, &source, source_state), &commits, &result.branch)?;
-    let parents: HashSet<_> =
-        result.commits.iter().flat_map(|c| &c.parents).map(Parent::get_id).collect();
-    new.state.branch.tips.retain(|tip| !parents.contains(&tip.get_id()));
-    new.state.branch.tips.extend(find_tips(&result.commits));
-    if result.commits.iter().any(|commit| !commit.list_trees().is_empty()) {
+    if series.tips.is_empty() {
+        return Ok(Ok(series));
+    }
+    require_published_results(old, (name, &source, source_state), source_ids, &merged)?;
+    new.state.branch.tips.retain(|tip| !series.former_tips.contains(tip));
+    new.state.branch.tips.extend(series.tips.iter().map(Commit::to_parent));
+    if series.has_trees {
         // A pin must be complete in the shared store, which the trees of own commits are not.
         let (mut pins, indexes) =
             (source_state.pins.clone(), index + 1..=source_state.published.index);
@@ -102,8 +93,74 @@ pub(super) fn merge_branch(
         }
         new.add_pins(pins)?;
     }
-    new.set_head(result.branch.clone());
-    Ok(Ok(result))
+    new.set_head(merged);
+    Ok(Ok(series))
+}
+
+/// The merge of `log`, which is that of the branch `name` after the merge base.
+struct BranchMerge<'a> {
+    merger: &'a StageMerger<'a>,
+    name: &'a str,
+    log: PendingLog<'a>,
+}
+
+impl BranchMerge<'_> {
+    fn create_stage<'s>(&'s self, commits: &'s [Commit]) -> Stage<'s> {
+        let head = self.merger.update.get_head();
+        Stage {
+            index: 0,
+            start: head,
+            start_parents: self.merger.update.state.branch.list_parents(),
+            commits,
+            upgrades: &[],
+            incoming: (Side::Theirs, self.log.branch),
+            refusals: &[],
+            kind: CommitKind::Regular,
+            message: format!("Merge {}", self.name),
+            needs_commit: self.log.index < head.get_tip().index,
+        }
+    }
+
+    /// Returns the merge commit that follows `series`, if one is needed.
+    fn create_commit(&self, series: &MergedSeries) -> Result<Option<Commit>> {
+        let (stage, merger) = (self.create_stage(&series.tips), self.merger);
+        let merge = DraftMerge {
+            history: merger.update.get_history(),
+            head: stage.start,
+            start: stage.start,
+            start_parents: &stage.start_parents,
+            timeline: &LogTimeline::default(),
+            request: MergeRequest { commits: stage.commits, ..MergeRequest::default() },
+            header: &merger.signature.describe_commit(stage.start, stage.kind, &stage.message),
+        };
+        let needs_commit = stage.needs_commit && series.has_commits;
+        needs_commit.then(|| merge.create_own_commit(&merger.drafts[0])).transpose()
+    }
+
+    /// Merges `commits`, which are all of the log, as one entry. Grafts may replace some of them.
+    fn merge_at_once(&self, commits: &mut [Commit]) -> Result<OrStop<StageResult>> {
+        let Self { merger, name, log: PendingLog { nodes, branch: source, state, index } } = *self;
+        let head = merger.update.get_head();
+        require_no_accepted_commit(merger, state, commits)?;
+        require_deliverable_source(merger.update, state, commits)?;
+        if commits.iter().any(|commit| commit.has_legacy_writes()) {
+            let indexes = head.find_first_held_index(nodes)?.max(index + 1)..=head.get_tip().index;
+            let mut target_commits = Vec::new();
+            for entry in head.read_entries(nodes, indexes, Direction::Forward)? {
+                target_commits.extend(entry?.commits.iter().map(|it| it.commit.clone()));
+            }
+            graft_replayed_commits(name, commits, &target_commits)?;
+        }
+        let mut result = merger.merge_stage(&self.create_stage(commits))?;
+        if let Err(stop) = &mut result
+            && stop.get_version() < source.get_oldest_held_version()
+        {
+            let (update, version) = (merger.update, stop.get_version());
+            stop.incoming_branch =
+                load_older_version(update, merger.connections, source, state, version)?;
+        }
+        Ok(result)
+    }
 }
 
 /// Returns `branch`, which `state` describes, with the remote's entries from `index` on.

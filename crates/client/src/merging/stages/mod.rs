@@ -2,6 +2,7 @@
 //! uncommitted changes. Each stage has its own resolution, so resolving a conflict of uncommitted
 //! changes commits nothing.
 
+mod batches;
 mod branch;
 mod push_parts;
 mod remote;
@@ -108,7 +109,7 @@ impl StageMerger<'_> {
         let mut report = MergeReport {
             merged_commit_count: committed.merged_commit_count,
             resolved_conflict_count: 0,
-            commit: committed.own_commit.as_ref().map(Commit::id),
+            commit: committed.own_commit,
             writes: WriteListing::default(),
         };
         new.settle_pulled_claim()?;

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, Commit, CommitKind, History, HistoryError, Parent};
+use anabranch_history::{Branch, CommitId, CommitKind, History, HistoryError, Parent};
 use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::SchemaVersion;
 
@@ -16,12 +16,12 @@ use crate::storage::{BranchState, Workspace};
 use crate::upgrade::read_remote_verdicts;
 use crate::{Error, Result};
 
-/// Fails if `merged`, the result of merging `source_commits` of the branch `name` into the current
+/// Fails if `merged`, the result of merging the commits `source_ids` of the branch `name` into the current
 /// one, lacks rows that the published migrations of that branch have stored.
 pub(super) fn require_published_results(
     workspace: &Workspace,
     (name, source, source_state): (&str, &Branch, &BranchState),
-    source_commits: &[Commit],
+    source_ids: HashSet<CommitId>,
     merged: &Branch,
 ) -> Result<()> {
     let (current, version) = (&workspace.state.branch_name, source_state.published_version);
@@ -31,7 +31,7 @@ pub(super) fn require_published_results(
         return Ok(());
     }
     let history = workspace.get_history();
-    let finding = match find_diverged_table(history, merged, source, source_commits, version) {
+    let finding = match find_diverged_table(history, merged, source, source_ids, version) {
         Ok(Some(table)) => {
             format!("the migrations up to {version} have given the table {table} other rows")
         }
@@ -72,12 +72,11 @@ fn find_diverged_table(
     history: &History,
     merged: &Branch,
     source: &Branch,
-    source_commits: &[Commit],
+    mut source_ids: HashSet<CommitId>,
     version: SchemaVersion,
 ) -> Result<Option<String>, HistoryError> {
     let nodes = history.get_nodes();
     let mut tables = history.list_different_bases(merged, source, version)?;
-    let mut source_ids: HashSet<_> = source_commits.iter().map(Commit::id).collect();
     let is_source_entry = |entry| match source.contains_entry(nodes, &entry) {
         Err(HistoryError::EntryNotHeld(_)) => Ok(false),
         result => result,

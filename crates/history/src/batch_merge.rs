@@ -1,0 +1,81 @@
+//! Merges a long series of commits into a clone's branch as several entries, in the memory of one.
+//!
+//! Each batch looks up the writes that its authors had not seen, in a range of the log that has all earlier
+//! batches. Their records therefore go to an index in the store, and the log is read only up to its former end.
+
+use anabranch_tree::NodeStore;
+
+use crate::{
+    Branch, Commit, History, LogTimeline, Lookup, MergeOutcome, MergeRequest, RecordVisitor,
+    Result, Timeline, WriteIndex,
+};
+
+/// The records and the tree nodes of the batches are written once they have this size.
+const MAX_UNWRITTEN_SIZE: usize = 16 << 20;
+
+/// A branch with the batches so far.
+pub struct BatchMerge<'a> {
+    history: &'a History,
+    branch: Branch,
+    timeline: BatchTimeline<'a>,
+}
+
+struct BatchTimeline<'a> {
+    start: &'a Branch,
+    start_timeline: &'a LogTimeline,
+    /// The records of the entries after `start`.
+    index: WriteIndex,
+}
+
+impl Timeline for BatchTimeline<'_> {
+    fn scan(
+        &self,
+        nodes: &NodeStore,
+        branch: &Branch,
+        lookup: &Lookup,
+        visit: RecordVisitor,
+    ) -> Result<()> {
+        self.start_timeline.scan(nodes, self.start, lookup, visit)?;
+        self.index.scan(nodes, branch, lookup, visit)
+    }
+}
+
+impl<'a> BatchMerge<'a> {
+    /// Starts at `start`, which `start_timeline` describes.
+    pub fn new(history: &'a History, start: &'a Branch, start_timeline: &'a LogTimeline) -> Self {
+        let timeline = BatchTimeline { start, start_timeline, index: WriteIndex::default() };
+        Self { history, branch: start.clone(), timeline }
+    }
+
+    /// Merges the next batch. If that has conflicts, nothing changes.
+    pub fn merge_batch(&mut self, request: MergeRequest) -> Result<BatchResult> {
+        let nodes = self.history.get_nodes();
+        self.branch.spill_trees_above(nodes, MAX_UNWRITTEN_SIZE as u64)?;
+        let index = &mut self.timeline.index;
+        if index.get_unflushed_size() > MAX_UNWRITTEN_SIZE {
+            *index = index.flush_to_store(nodes)?.into();
+        }
+        Ok(match self.history.merge(&self.branch, &self.timeline, request)? {
+            MergeOutcome::Merged(merged) => {
+                self.timeline.index.add_layer(merged.records);
+                self.branch = merged.branch;
+                BatchResult::Merged(merged.entry.commits.into_iter().map(|it| it.commit).collect())
+            }
+            MergeOutcome::Unchanged => BatchResult::Merged(Vec::new()),
+            MergeOutcome::Conflicted(_) => BatchResult::Conflicted,
+        })
+    }
+
+    /// Returns the branch with all merged batches.
+    pub fn into_branch(self) -> Branch {
+        self.branch
+    }
+}
+
+/// What [`BatchMerge::merge_batch`] did.
+pub enum BatchResult {
+    /// The branch has every commit, and had lacked these.
+    Merged(Vec<Commit>),
+    /// The commits have no merged state, although they may have one together with later batches.
+    Conflicted,
+}

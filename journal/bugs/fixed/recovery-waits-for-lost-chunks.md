@@ -31,3 +31,7 @@ None outside a forced recovery.
 ## Tests
 
 `remote/recover_hangs_on_survivor_with_lost_segment`, `remote/damaged_database_blocks_recovery_of_sole_survivor` and `remote/recovery_follows_hint_after_lost_checkpoint`.
+
+The second script always deleted a segment of node 3. If that node had been the leader, the segment could also hold the checkpoint or the other database, and no fix can then serve that database:
+5 of 32 such runs failed, three with the refusal and two with the other database suspended. It now takes a follower, whose copy of the bulk push is a segment of its own. Its assertion is unchanged.
+It passed 24 of 24 runs, and the build before the fix fails it.

@@ -12,10 +12,14 @@ create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "" b
 for id in {1..50}; do push_sql b "INSERT INTO t VALUES ($id)"; done
 sleep 1
 stop_nodes KILL 1 2 3
-[ -n "${CONTROL:-}" ] || rm $(list_marker_files remote/node3/data/store) || fail_setup "no segment has the marker"
+# A follower copies the push into one segment of its own. The leader's segments also hold its checkpoint and the other database.
+file=$(find $(list_marker_files remote) -size +20M | head -n 1)
+[[ $file =~ ^remote/node([0-9])/data/store/ ]] || fail_setup "no segment has only the rows of the first database"
+survivor=${BASH_REMATCH[1]}
+[ -n "${CONTROL:-}" ] || rm "$file"
 
-start_nodes 3
+start_nodes $survivor
 sleep 3
-timeout 30 "$binary" cluster recover --config remote/node3/config.toml --accept-data-loss
-tail -n 1 node3.log
+timeout 30 "$binary" cluster recover --config remote/node$survivor/config.toml --accept-data-loss
+tail -n 1 node$survivor.log
 assert_one_of "$(query_remote "SELECT count(*) FROM t" "$cluster_url/b")" 50

@@ -6,3 +6,60 @@ Does a rollout converge and pass all checks with 34,000 clones, 2 million syncs 
 
 One machine cannot answer that. It has no cap on disk requests, its page cache holds every store, and its nodes share their cores with the load.
 The smallest cluster that can has three nodes, six hosts, and four machines that simulate the other 33,796 clones on 994 stores.
+
+## Method
+
+The nodes have 8 cores and 32 GiB, and the others 4 cores and 16 GiB. All are virtual machines with about 24.5 GB of free disk, and those of nodes and hosts are capped at 3,000 requests and 125 MiB a second.
+Traffic passes through tunnels that use the machines' cores, and processor speeds differ by up to a factor of two. The settings are the defaults, with TLS. The leader is killed at 520 s and restarted 5 s later.
+`benchmarks/monitor.py` samples each machine, and `benchmarks/time_table.py` makes the tables, whose columns [an earlier page](where-the-time-goes.md#method) defines.
+
+```text
+--rows 30000000 --clones 204 --rate 30000 --simulated-clones 33796 --background-rate 1970000 --simulators 4
+--duration 600 --steady 280 --build-time 300
+```
+
+## First run (4907d681)
+
+**It converged without a forced switch, and all 14 checks passed,** for 333,789 commits at 2.0 million an hour. No host used more than 2.7 GB of memory outside the page cache. No disk filled, but one host came within about 1 GB.
+Ten of 3,964 scheduled syncs failed as `unavailable`. The hypervisor took 29% of the busiest node's time. I measured no echo in this run; the least round trip was 4 ms.
+
+| Requests of the 204 real clones | Count | p50 | p99 | Maximum |
+|---|---|---|---|---|
+| **All syncs** | 3,964 | **64 ms** | **44 s** | Failed |
+| Without a conflict or an own upgrade | 3,434 | 61 ms | 3.6 s | Failed |
+| During the clone's own upgrade | 168 | 18 s | 61 s | 66 s |
+| Upgrade until acknowledged | 353 | 0.47 s | 112 s | 136 s |
+
+| Phase, in seconds from the start | Half of the machines | Last |
+|---|---|---|
+| A node has built the rekey, from 123 | 295 | 304 |
+| The switch to the rekey, which waited for the stores | 332 | |
+| The switch to the backfill, from 440 | 456 | |
+| All clones of a host have synced at version 3, after their random delays | 566 | 604 |
+| A host has verified its rows | 710 | 806 |
+
+| Seconds | Phase | Sync p50 of each 30 s | p99 | Median host: computing, waiting for the disk, idle | Busiest node: computing, stolen |
+|---|---|---|---|---|---|
+| 0 to 120 | Steady | 46 to 56 ms | 0.5 to 2.6 s | 8 to 12%, 2 to 4%, 77 to 86% | 34 to 41%, 29 to 53% |
+| 120 to 330 | All machines build the rekey | 42 to 147 ms | 0.3 to 2.0 s | 27 to 36%, 4 to 15%, 41 to 55% | 42 to 49%, 25 to 41% |
+| 330 to 420 | Refusals, and late commits through the rekey | 31 to 47 ms | 81 to 217 ms | 9 to 11%, 1%, 84 to 90% | 21 to 47%, 18 to 34% |
+| 420 to 570 | Late commits beside and through the backfill | 50 ms to 4.9 s | 5.6 to 61 s | 18 to 32%, 1 to 21%, 46 to 78% | 46 to 69%, 11 to 36% |
+| 570 to 600 | The queue has drained | 32 ms | 0.5 s | 26%, 3%, 67% | 42%, 28% |
+
+| Mean ms of a sync | Total | Late start | Process | Computing | Remote | Disk sync | Lock | Other |
+|---|---|---|---|---|---|---|---|---|
+| Fastest 90% | 94 | 1.3 | 6.5 | 16 | 54 | 3.9 | 5.2 | 6.8 |
+| Next 9% | 6,957 | 5,731 | 6.2 | 20 | 1,144 | 6.0 | 36 | 12 |
+| Slowest 1% | 47,226 | 44,121 | 5.0 | 18 | 3,074 | 1.9 | 4.8 | 2.1 |
+
+| Peaks | Disk at the start | Peak disk | Peak memory |
+|---|---|---|---|
+| Nodes | 5.4 GB | 20 to 22 GB | 3.7 to 6.2 GB |
+| Hosts | 5.1 GB | 18 to 23.5 GB | 1.9 to 2.6 GB |
+
+**Why the last ones were last.** All 40 of the slowest syncs were due during their own clone's upgrade, whose late commits waited in the leader's [one queue](../decisions/late-waves.md).
+From the staging of the backfill on, a pass of a preparation took 100 to 235 ms instead of 5 to 18 ms, and the queue accepted about 100 pushes a second. It reached its bound of 4,096 pushes at 472 s, and the leader
+answered the others with `Busy`. It drained by 569 s, under the unchanged load. Rounds took 3 to 7 ms meanwhile, and almost no push needed the disk.
+
+Of the syncs that failed, with those that deliver an upgrade's commits, 23 were refused as overloaded for 10 s. The other 36 showed [a bug in the retries](../bugs/fixed/queued-sync-fails-at-failover.md).
+The hosts' highest peaks of disk use came after the load had ended, during a collection.

@@ -32,6 +32,7 @@
 - [Restarting a voter whose disk may have forgotten](disk-loss-safety.md)
 - [DML as a query plus writes in Rust](dml-rewrite.md)
 - [An outcome is kept until its requester has it](durable-outcomes.md)
+- [Scripts that are too expensive for a round](expensive-scripts.md)
 - [Replacing a leader before the election timeout](fast-failover.md)
 - [A second workload for the fault runs](feature-workload.md)
 - [File permissions](file-permissions.md)

@@ -49,6 +49,7 @@
 - [The children of two equal rows end up on one](children-of-equal-rows.md)
 - [Children did not follow the retraction or restoration of their parent's insert](children-of-undone-inserts.md)
 - [A choice deleted a child that `resolve --sql` had moved](choice-deletes-moved-child.md)
+- [A choice overwrote an assignment of `resolve --sql` without listing it](choice-drops-statement-write-unlisted.md)
 - [`ours` subtracted a deleted child twice from a migrated count](choice-subtracts-deleted-orphan-twice.md)
 - [A choice undid an independent write to the same key](choice-undoes-independent-write-to-key.md)
 - [An earlier choice undid a revert that was made during the stopped merge](choice-undoes-later-revert.md)
@@ -85,6 +86,7 @@
 - [A revert or a choice split a reference of several columns](composite-reference-is-split.md)
 - [A computed bound of `24:00:00` precedes its day](computed-end-of-day.md)
 - [Two rows became one although their transactions had computed the key](computed-key-fuses-rows.md)
+- [One key change marked all inserts of a bulk write](computed-key-marks-whole-bulk-write.md)
 - [A child that a resolution did not have passed to the winning insert](concurrent-child-of-replaced-insert.md)
 - [Two transactions stored one content under two ordinals](concurrent-content-ordinals.md)
 - [The clones of a store each repeated its migration](concurrent-migrates-repeat-work.md)
@@ -93,6 +95,7 @@
 - [A push that failed with a conflict had published its migration](conflicted-upgrade-push.md)
 - [A conflict across a migration retracted every increment of a counter](constraint-across-migration-retracts-all-increments.md)
 - [A constraint conflict retracted every write to its cell](constraint-retracts-whole-row.md)
+- [A contended cell starved a large sync](contended-cell-starves-large-sync.md)
 - [A damaged control file made a backup unrestorable](control-file-blocks-restore.md)
 - [The switch to a type change held all pushes of its branch](conversion-check-holds-pushes.md)
 - [A conversion's map of one column redirected or erased references](conversion-map-redirects-children.md)
@@ -104,6 +107,7 @@
 - [A copy without lineage passed to another row where no redirect showed it](copy-passes-without-redirect.md)
 - [A copy of a clone raced with the automatic collection](copy-races-with-automatic-gc.md)
 - [A copied clone with a read token could never discard its commit](copy-with-read-token-cannot-reset.md)
+- [Some keys from a counter escaped the mark of a computed insert](counter-key-escapes-the-mark.md)
 - [A CSV file with one named column kept its delimiters](csv-header-with-one-name.md)
 - [A fetch daemon wrote a dangling mirror into a store that had replaced its own](daemon-damages-replaced-store.md)
 - [A collection waited for the fetch daemon during an outage](daemon-holds-guard-during-outage.md)
@@ -159,8 +163,11 @@
 - [A retirement overlooked a clone after a node was killed](first-contact-is-lost.md)
 - [The first push conflicted with its author's own `DROP TABLE`](first-push-conflicts-with-own-migration.md)
 - [Two concurrent runs of `fleet` chose the same ports](fleet-runs-share-ports.md)
+- [A flipped bit in the daemon's cache gave wrong rows until the next compaction](flipped-bit-in-tail.md)
 - [`serve --follow` stopped without a warning, and did not resume](follower-stops-silently.md)
 - [A branch that followed a conversion of a key got a deleted row back](following-branch-keeps-deleted-row.md)
+- [A following branch was refused for a value that it had merged from `main`](following-branch-refused-for-merged-row.md)
+- [The clones of a database that a forced recovery had lost could not push](forced-recovery-loses-whole-database.md)
 - [Foreign key actions attached children to another parent](foreign-key-actions-in-sql.md)
 - [An undone delete did not undo exactly its foreign key actions](foreign-key-actions-of-undone-deletes.md)
 - [`COMMIT` on a forked reader stored its parent's writes](fork-commits-writes-of-parent.md)
@@ -179,6 +186,7 @@
 - [After a change of upstream, older history was asked of the wrong branch](history-read-from-wrong-branch.md)
 - [A value that was read from `anabranch_history` lost an update](history-read-is-not-recorded.md)
 - [The history of a row showed a value that the row never had](history-shows-inverted-write.md)
+- [The host fault run shared ports with `fleet`](host-fault-run-shares-ports-with-fleet.md)
 - [A voter whose disk hung kept a rebooted voter out](hung-disk-blocks-rebooted-voter.md)
 - [Identical rows lost a late insert, or survived a revert](identical-rows-lose-writes.md)
 - [A late identical row stalled its sync across a rekey and a move](identical-rows-through-two-migrations.md)
@@ -325,6 +333,7 @@
 - [`SELECT ... FOR UPDATE` in Python excluded no writer](python-for-update-takes-no-lock.md)
 - [A repeated `commit()` in Python confirmed a lost transaction](python-repeated-commit.md)
 - [The shape of a query hid the source of a copy](query-shape-hides-untraced-copy.md)
+- [A sync that had waited in the leader's queue failed at a failover](queued-sync-fails-at-failover.md)
 - [A CSV import took a line of a quoted field for the header](quoted-line-becomes-header.md)
 - [A `RANGE` frame ignored its offset over times](range-frame-over-times.md)
 - [A newer write passed to another row of a ranked copy](ranked-copy-passes-to-other-row.md)
@@ -356,6 +365,7 @@
 - [A recovery in two parts brought back deleted rows and values](recovery-resurrects-deleted-rows.md)
 - [A recovery retracted a key update for the sake of a later child](recovery-retracts-key-update-for-child.md)
 - [`push --recover` overwrote a newer write when a clock was behind](recovery-trusts-clocks.md)
+- [`cluster recover` hung on a survivor that had lost a file](recovery-waits-for-lost-chunks.md)
 - [A recovery overwrote a renumbered row for the sake of a child](recovery-with-newer-child-overwrites-row.md)
 - [`push --recover` failed forever after a bulk commit, or without a log](recovery-without-bulk-trees.md)
 - [Clones could not reproduce a migration with a recursive subquery](recursion-limit-depends-on-batch.md)
@@ -389,6 +399,7 @@
 - [A NULL that had won a conflict outlived its delete](repeated-action.md)
 - [A rebooted voter that accepted no connections deposed every leader](repeated-fence.md)
 - [A repeated migration conflicts with a local edit from before its abort](repeated-migration-conflicts-with-local-edit.md)
+- [Repeated `ours` kept amending the writes from before a migration](repeated-ours-amends-older-version.md)
 - [Repeated `--on-conflict ours` on one cell got slower without a bound](repeated-ours-grows.md)
 - [The check for repeated commits refused correct logs and missed two cases](repetition-check-too-strict-and-too-lax.md)
 - [A replaced column hid that a different row had a parent's key](replaced-column-hides-reinserted-parent.md)
@@ -400,6 +411,7 @@
 - [`resolve` decided conflicts that it had not listed](resolve-decides-unlisted-conflicts.md)
 - [A store kept the result of a cancelled upgrade after its daemon had restarted](restarted-daemon-keeps-cancelled-build.md)
 - [The write after a restore during a collection removed live rows](restore-during-collection-loses-rows.md)
+- [A restored sibling history passes for a descendant of the collected state](restore-of-sibling-without-tag.md)
 - [A restored cascade replaced a later assignment](restored-cascade-replaces-assignment.md)
 - [Across a rekey, a restored child brought back a deleted parent](restored-child-across-rekey.md)
 - [A restored reference brought back a parent that no conflict named](restored-child-restores-deleted-parent.md)
@@ -428,6 +440,7 @@
 - [After `ours`, a child referred to the row that reused its UNIQUE value](reused-value-after-ours.md)
 - [A revert restored a reference to another row, or left values that a key update had copied](revert-after-key-update.md)
 - [The revert of an edit is lost after a concurrent separation](revert-after-separation.md)
+- [The revert of a change that had won a pull restored an older value](revert-after-uncommitted-choice.md)
 - [A hint of `revert` fails on a branch that was never pushed](revert-hint-on-unpushed-branch.md)
 - [A revert restored a parent without the children that a resolution had detached](revert-lacks-child-of-resolution.md)
 - [`revert` decided by rows, and not by the status of writes](revert-of-hidden-writes.md)
@@ -446,6 +459,7 @@
 - [Root left files in a user's clone that the user could not read](root-creates-files-in-clone.md)
 - [A long history of one row blocked a small commit](row-history-blocks-commit.md)
 - [A query with a row limit returned a row of a later snapshot](row-limit-skips-isolation-check.md)
+- [A row of megabytes blocked a queue on the remote](row-size-counts-against-script.md)
 - [A new clone trusted a store that `rsync` had restored over newer files](rsync-restore-blocks-new-clone.md)
 - [A script ran again on a branch that `push --recover` had created](script-runs-twice-on-recovered-branch.md)
 - [A script's savepoint outlived COMMIT](script-savepoint-outlives-commit.md)
@@ -467,6 +481,7 @@
 - [A resolution lost a child that `ON DELETE SET NULL` would have kept](set-null-in-resolutions.md)
 - [A settled claim reported its applied local writes as missing](settled-claim-applies-local-writes-twice.md)
 - [A settlement hid from a clone that the remote had lost its commits](settlement-hides-lost-entry.md)
+- [A copy of a node overwrote the node's configured witness](shared-configured-witness.md)
 - [A copy of a node overwrote the node's witness](shared-default-witness.md)
 - [The shell's connection did not follow `.switch` and `.sync --migrate`](shell-connection-stays-behind.md)
 - [`show` did not print the rows of a commit after a retirement](show-after-retirement.md)
@@ -498,6 +513,7 @@
 - [`import --sqlite` changed data without a notice](sqlite-import-omissions.md)
 - [An SQLite import stored a column's name in its cells](sqlite-import-stores-column-name.md)
 - [SQL within the limits overflowed the stack or took gigabytes](sqlite-stack.md)
+- [A staged aggregate refused a script of one row](staged-aggregate-refuses-script.md)
 - [One branch that the remote could not serve blocked the repair of all](stale-branch-blocks-repair.md)
 - [Migrating a stale branch rolled back local rows](stale-branch-rolls-back-local-rows.md)
 - [A parent's REKEY left the content keys of its children stale](stale-content-keys.md)

@@ -2,12 +2,9 @@
 
 - [A migration that an earlier release aborted is refused from its file](aborted-migration-of-earlier-dialect-is-refused.md)
 - [A losing delete did not restore a child that it reached through a parent of the same commit](child-of-transient-parent.md)
-- [One computed key marks all inserts of a bulk write](computed-key-marks-whole-bulk-write.md)
 - [A conflict that a much later commit has removed is reported](conflict-of-first-request.md)
 - [A violation that a newer version has corrected is a conflict (open)](corrected-violation.md)
-- [Some keys from a counter escape the mark of a computed insert](counter-key-escapes-the-mark.md)
 - [A copy of a disk image replaces its original's record](disk-image-replaces-clone-record.md)
-- [A flipped bit in memory gives wrong rows until the next compaction](flipped-bit-in-tail.md)
 - [A JSON key depends on the spelling of a column's definition](json-key-depends-on-spelling-of-definition.md)
 - [Two appends became one if a separate query had computed their key](key-from-query-fuses.md)
 - [The memory of a pull grows with the unpushed commits](long-backlog-memory.md)
@@ -15,10 +12,8 @@
 - [Open differences between the engine and the oracle of the merge rules](oracle-histories.md)
 - [`ours` is refused for a retired delete that followed a backfill](ours-is-refused-for-delete-after-backfill.md)
 - [`sync --migrate --on-conflict theirs` fails on an uncommitted row](policy-skips-failing-uncommitted-row.md)
-- [A restored sibling history passes for a descendant of the collected state](restore-of-sibling-without-tag.md)
 - [`ours` gave a child to the row that replaced its parent at a retired version](retired-cascade-gives-child-to-new-parent.md)
 - [A retirement can turn a harmless older edit into a conflict](retirement-gives-false-conflict.md)
-- [The revert of a change that had won a pull restores an older value](revert-after-uncommitted-choice.md)
 - [A store that is moved during a write loses that write](store-deleted-during-write.md)
 - [Losses that a cluster cannot detect](undetectable-losses.md)
 - [A result that `serve` has sent and its client has not read is lost](unread-result-of-serve.md)

@@ -53,7 +53,8 @@ type Result<T> = std::result::Result<T, RemoteError>;
 /// The settings of a [`RemoteClient`].
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
-    /// How long after its first failure a call is retried before it fails as `unavailable`.
+    /// How long after its first failure a call is retried before it fails as `unavailable`. This
+    /// time starts again, once, after an attempt that a responsive node has kept waiting.
     pub retry_timeout: Duration,
     /// How long a node may send nothing before the client tries another one. It must exceed the
     /// round-trip time, and it grows while a call keeps failing.
@@ -242,6 +243,7 @@ impl RemoteClient {
         let mut may_have_killed_node = false;
         let mut has_unanswered_attempt = false;
         let mut first_failure_time: Option<Instant> = None;
+        let mut has_restarted_timeout = false;
         let mut attempt_count = 0;
         let mut cause = None;
         // A rejected connection ends the call only if no listed node answers.
@@ -279,8 +281,14 @@ impl RemoteClient {
             }
             let message = relayed.as_ref().unwrap_or(&encoded);
             let timeout = self.compute_silence_timeout(first_failure_time);
+            let start_time = Instant::now();
             let response =
                 self.send_request(&address, message, timeout, &mut has_unanswered_attempt);
+            // Only keepalives extend an attempt this far, so the remote was available during it. One
+            // restart bounds a request that fails on every node after long work.
+            if start_time.elapsed() > 2 * timeout && !has_restarted_timeout {
+                has_restarted_timeout = first_failure_time.take().is_some();
+            }
             has_answer |= response.is_ok();
             let is_redirect =
                 matches!(response, Ok(Err(Failure::NotLeader { leader_address: Some(_) })));

@@ -318,3 +318,45 @@ fn push_that_a_freeze_refuses_records_its_clone() {
         clone.client.list_clones().unwrap().iter().any(|record| record.id == clone.id)
     });
 }
+
+/// Refuses the first request, and holds each later one for `hold_time` before it loses its outcome.
+struct HoldingService {
+    request_count: AtomicU64,
+    hold_time: Duration,
+}
+
+impl Service for HoldingService {
+    type Session = ();
+
+    async fn authenticate(&self, _: &str) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    async fn handle_request(&self, (): &(), _: Bytes) -> Bytes {
+        let failure = match self.request_count.fetch_add(1, Ordering::SeqCst) {
+            0 => Failure::Busy { retry_delay: Duration::from_millis(1) },
+            _ => {
+                tokio::time::sleep(self.hold_time).await;
+                Failure::OutcomeUnknown("the leader has changed".into())
+            }
+        };
+        anabranch_base::encode(&Err::<(), _>(failure)).into()
+    }
+}
+
+#[test]
+fn wait_in_the_queue_of_a_node_restarts_the_retry_timeout_once() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let (server, timeout) = (Server::bind("127.0.0.1:0", None).unwrap(), Duration::from_secs(2));
+    let service = Arc::new(HoldingService { request_count: 0.into(), hold_time: timeout * 5 / 2 });
+    server.register(Channel::Client, Arc::clone(&service), ServiceLimits::default());
+    let options =
+        ClientOptions { retry_timeout: timeout, silence_timeout: timeout, leader_hint: None };
+    let url = RemoteUrl::from_addresses(vec![server.get_local_address().to_string()]).unwrap();
+    let credentials = Credentials { token: String::new(), ca_certificate: None };
+    let error =
+        RemoteClient::new(url, &credentials, options).unwrap().get_node_status().unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::Unavailable);
+    assert_eq!(service.request_count.load(Ordering::SeqCst), 3);
+}

@@ -180,6 +180,7 @@
 - [The guard missed references that had passed to another parent](guard-misses-passed-references.md)
 - [Timed-out handshakes kept their sockets during an overload](handshake-backlog-has-no-bound.md)
 - [A copy with hard links wrote to the original's state](hard-linked-copy.md)
+- [Pushes that one switch held made the leader refuse every database](held-pushes-refuse-other-databases.md)
 - [A choice undid a delete that no conflict had named](hidden-delete-is-undone.md)
 - [The hint of `sql --sync` left its commit unpushed after a lost claim](hint-of-lost-claim-leaves-commit-unpushed.md)
 - [Row history showed a reverted insert as an update](history-after-bulk-write.md)
@@ -461,6 +462,7 @@
 - [A query with a row limit returned a row of a later snapshot](row-limit-skips-isolation-check.md)
 - [A row of megabytes blocked a queue on the remote](row-size-counts-against-script.md)
 - [A new clone trusted a store that `rsync` had restored over newer files](rsync-restore-blocks-new-clone.md)
+- [The leader's run at a switch ignored cancellation and free space](run-at-switch-has-no-bounds.md)
 - [A script ran again on a branch that `push --recover` had created](script-runs-twice-on-recovered-branch.md)
 - [A script's savepoint outlived COMMIT](script-savepoint-outlives-commit.md)
 - [`sql --commit --sync` could sync another branch](script-syncs-other-branch.md)

@@ -22,7 +22,7 @@ pub(crate) struct Build {
     unready_time: Mutex<Instant>,
     /// Set while a saved result is scrubbed. Clearing it ends that scrub.
     pub is_only_copy: AtomicBool,
-    pub(super) is_cancelled: Arc<AtomicBool>,
+    pub is_cancelled: Arc<AtomicBool>,
     status: Mutex<BuildStatus>,
     changed: Condvar,
     stores: Mutex<StoreBuilds>,

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_protocol::{Failure, PushStatus, ScriptStatus};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 pub(crate) use self::preparation::Preparer;
 use self::queues::PreparationQueues;
@@ -35,7 +35,7 @@ const MAX_PIPELINE_ROW_COUNT: usize = 64;
 const MAX_REHEARSAL_COUNT: usize = 2;
 /// From this share of cold pushes on, most batches of a busy leader would be deferred.
 const HIGH_COLD_FRACTION: f64 = 0.125;
-/// The time after which a late push that found no slot is sent again.
+/// The time after which a late or held push that found no slot is sent again.
 const LATE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct PushScheduler {
@@ -44,14 +44,17 @@ pub(crate) struct PushScheduler {
     pacer: Arc<PushPacer>,
     /// Late pushes wait longest, so they get only half of the slots that all databases share.
     late_permits: Semaphore,
+    /// The pushes that wait for their branch's `switch_lock` get a quarter.
+    held_permits: Semaphore,
 }
 
 impl PushScheduler {
     pub fn new(preparer: Preparer, pacer: Arc<PushPacer>) -> Self {
         let preparer = Arc::new(preparer);
         let queues = Arc::new(PreparationQueues::new(Arc::clone(&preparer)));
-        let late_permits = Semaphore::new(preparer.pipeline.get_max_pending_count().div_ceil(2));
-        Self { preparer, queues, pacer, late_permits }
+        let slot_count = preparer.pipeline.get_max_pending_count();
+        let [late_permits, held_permits] = [2, 4].map(|it| Semaphore::new(slot_count.div_ceil(it)));
+        Self { preparer, queues, pacer, late_permits, held_permits }
     }
 
     /// Like [`Self::process_push`], for scripts.
@@ -74,8 +77,7 @@ impl PushScheduler {
             return Ok(PushStatus::VersionMismatch);
         }
         let is_late = request.push.is_late(&log.branch);
-        let _late_permit = (self.late_permits.try_acquire_many(is_late.into()))
-            .map_err(|_| Failure::Busy { retry_delay: LATE_RETRY_DELAY })?;
+        let _late_permit = is_late.then(|| acquire_slot(&self.late_permits)).transpose()?;
         let outcome = if request.push.count_rows() > MAX_PIPELINE_ROW_COUNT {
             PushOutcome::Deferred(request.into(), permit)
         } else if !is_late {
@@ -106,8 +108,15 @@ impl PushScheduler {
         request: PushRequest,
         permit: OwnedSemaphorePermit,
     ) -> Result<PushOutcome> {
+        let _switch_lock = match log.switch_lock.try_read() {
+            Ok(lock) => lock,
+            Err(_) => {
+                let _permit = acquire_slot(&self.held_permits)?;
+                log.switch_lock.read().await
+            }
+        };
+        // A held push is no sign of overload.
         let _paced = self.pacer.admit_push(Instant::now())?;
-        let _switch_lock = log.switch_lock.read().await;
         let Preparer { pipeline, cold_pushes, .. } = &*self.preparer;
         let mut outcome = if self.are_pushes_cold() {
             PushOutcome::Deferred(request.into(), permit)
@@ -126,4 +135,8 @@ impl PushScheduler {
         }
         Ok(outcome)
     }
+}
+
+fn acquire_slot(permits: &Semaphore) -> Result<SemaphorePermit<'_>, Failure> {
+    permits.try_acquire().map_err(|_| Failure::Busy { retry_delay: LATE_RETRY_DELAY })
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use anabranch_base::ErrorCode;
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, UpgradeFailure};
 use anabranch_table::Snapshot;
@@ -94,7 +95,7 @@ impl UpgradeCoordinator {
             let branch = get_branch()?;
             let (position, head) =
                 (branch.get_end_position(), self.storage.history.get_head(&branch)?);
-            run = match self.compute_run(head, plan, Some(run), false).await? {
+            run = match self.compute_run(target, head, plan, Some(run), false).await? {
                 Ok(run) => run,
                 Err(failure) => return self.submit_failure(target, failure).await.map(|()| false),
             };
@@ -258,10 +259,14 @@ impl UpgradeCoordinator {
         let mut run = if plan.has_strict_conversions() {
             // The builders' plan has converted the rows that this one rejects.
             let checked = self.find_checked_run(target, &lenient_plan).await?;
-            match self.compute_run(self.read_head(target).await?, &plan, checked, false).await? {
+            match self
+                .compute_run(target, self.read_head(target).await?, &plan, checked, false)
+                .await?
+            {
                 // This passes the pushes that arrived meanwhile, which may include bulk commits.
                 Ok(run) if !plan.needs_recomputation() => {
-                    self.compute_run(self.read_head(target).await?, &plan, Some(run), false).await?
+                    self.compute_run(target, self.read_head(target).await?, &plan, Some(run), false)
+                        .await?
                 }
                 result => result,
             }
@@ -272,7 +277,7 @@ impl UpgradeCoordinator {
         let mut verified_head = None;
         if let (Ok(recent_run), true) = (&run, verifies_local_steps) {
             let head = verified_head.insert(self.read_head(target).await?).clone();
-            run = self.compute_run(head, &plan, Some(recent_run.clone()), true).await?;
+            run = self.compute_run(target, head, &plan, Some(recent_run.clone()), true).await?;
         }
         let lock = Arc::clone(&self.states.get_applied().get_log(&target.path)?.switch_lock);
         let _lock;
@@ -287,7 +292,7 @@ impl UpgradeCoordinator {
                 Ok(changed.iter().any(|table| inputs.reads_table(table.id)))
             };
             let has_new_input = run_blocking(&self.storage, has_new_input).await?;
-            run = self.compute_run(head, &plan, Some(recent_run), has_new_input).await?;
+            run = self.compute_run(target, head, &plan, Some(recent_run), has_new_input).await?;
         }
         match run {
             Ok(run) => {
@@ -306,17 +311,23 @@ impl UpgradeCoordinator {
     }
 
     /// Returns the run of `plan` on `head`, propagated from `previous_run` if there is one,
-    /// or the reason why the migration fails on every node.
+    /// or the reason why the upgrade must end: the migration fails on every node, or its run does not fit on
+    /// this one's disk. It has no checkpoints, so each retry would write the same garbage again.
     async fn compute_run(
         &self,
+        target: &UpgradeTarget,
         head: Snapshot,
         plan: &Arc<Plan>,
         previous_run: Option<MigrationRun>,
         verifies_local_steps: bool,
     ) -> Result<Result<MigrationRun, UpgradeFailure>> {
-        let plan = Arc::clone(plan);
+        let (plan, build) = (Arc::clone(plan), self.builds.find_build(target.id));
+        let build =
+            build.ok_or_else(|| ServerError::create_unavailable("the upgrade has ended"))?;
         let compute = move |storage: &Storage| {
-            let context = &storage.history.create_limited_context();
+            let context = &(storage.history.create_limited_context())
+                .with_cancellation(Arc::clone(&build.is_cancelled))
+                .with_space_reserve(&storage.get_disk());
             let result = match &previous_run {
                 Some(run) => plan.propagate(context, run, &head),
                 None => plan.run(context, &head),
@@ -326,7 +337,9 @@ impl UpgradeCoordinator {
                 false => Ok(run),
             };
             match result.and_then(verify).map_err(ServerError::from) {
-                Err(error) if error.is_local() => Err(error),
+                Err(error) if error.is_local() && error.get_code() != ErrorCode::DiskFull => {
+                    Err(error)
+                }
                 result => Ok(result.map_err(describe_failure)),
             }
         };

@@ -129,6 +129,33 @@ fn late_pushes_beyond_their_bound_are_retried_and_leave_slots_to_other_pushes() 
 }
 
 #[test]
+fn pushes_that_a_switch_holds_beyond_their_bound_are_retried_and_leave_slots_to_others() {
+    let limits = Limits { max_pending_push_count: 8, ..Limits::default() };
+    let cluster = TestCluster::start_with(1, false, limits);
+    let mut admin = create_tracker(&cluster);
+    let clones = Vec::from_iter((0..3).map(|_| clone_tracker(&cluster)));
+    std::thread::scope(|scope| {
+        // The switch queues behind this guard, and the pushes behind the switch.
+        let guard = cluster.block_switch_lock(0, &create_main_path());
+        let refusal_count = read_metric(&cluster, 0, "unavailable_total");
+        scope.spawn(|| admin.upgrade("ALTER TABLE issues ALTER title TYPE INTEGER"));
+        for (index, mut clone) in (1..).zip(clones) {
+            scope.spawn(move || {
+                (index * 1_000_000..).find(|id| {
+                    let commit = clone.commit(&format!("INSERT INTO issues VALUES ({id}, '1', 0)"));
+                    clone.push(&commit) == PushStatus::VersionMismatch
+                })
+            });
+        }
+        wait_until("a held push is refused", || {
+            read_metric(&cluster, 0, "unavailable_total") > refusal_count
+        });
+        cluster.create_client("other").create_database().unwrap();
+        drop(guard);
+    });
+}
+
+#[test]
 fn waiting_late_pushes_share_one_recomputation_and_a_conflict_refuses_only_its_push() {
     const PUSH_COUNT: u64 = 12;
     let cluster = TestCluster::start(1);

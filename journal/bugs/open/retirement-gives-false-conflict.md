@@ -20,6 +20,12 @@ The plan's selecting columns are a smaller set. They do not hold for an irreprod
 Seed 3845 of the generator fails with such a conflict for a reference, and is the only one of the seeds 3,600 to 4,799 that fails. By the code,
 `list_input_columns` there takes every column of the joined table for an input. That was not confirmed.
 
+## A reference beside an undeliverable insert
+
+`merge/undeliverable_insert_blocks_later_reference`: a clone that still has an undeliverable insert refers to another row of that table, whose keys a migration has changed. The reference records
+no origins, since the clone's branch has retired the older version, and a graft has no values. The guard therefore cannot prove that the inserted row did not have that key.
+A `sync` before the reference removes the insert, and then there is no conflict.
+
 ## A second case
 
 The independent test of the fixes of merges found `migration/retirement_gives_false_conflict_for_unrelated_parent`. A clone migrates while it lacks the rename or

@@ -268,18 +268,31 @@ impl Merging<'_> {
         // The default branch already refuses such a commit of ours, which must still be able to lose.
         let ours = stop.get_incoming_commits().iter().filter(|_| stop.incoming_side == Side::Ours);
         let written = ours.filter_map(|commit| commit.get_oldest_written_version());
-        written.fold(version, Ord::min).max(own_version)
+        // So must the writes of a conflict at such a version, which the default branch cannot have both.
+        written.chain([stop.get_version()]).fold(version, Ord::min).max(own_version)
     }
 }
 
 /// Returns the values that `winner` has in the cells of the `cell` conflicts among `conflicts`. No write
-/// supersedes an increment, so the conflicts of counters are left out.
+/// supersedes an increment, so the conflicts of counters are left out. A delete that conflicts only with the
+/// absence of its author's undeliverable updates is repeated.
 fn list_winning_cells(
     merge: &ConflictedMerge,
     conflicts: &[Conflict],
     winner: Side,
 ) -> Result<Vec<Assignment>> {
     let mut assignments = Vec::new();
+    for conflict in conflicts {
+        if merge.is_delete_after_omitted_update(conflict, winner)? {
+            let row = conflict.rows[0].clone();
+            assignments.push(Assignment {
+                row,
+                cells: None,
+                column_indexes: None,
+                is_provisional: false,
+            });
+        }
+    }
     for conflict in conflicts.iter().filter(|conflict| conflict.is_between_cells()) {
         let row = conflict.rows[0].clone();
         if let Some(cells @ Some(_)) = merge.find_side_row(winner, conflict.version, &row)? {

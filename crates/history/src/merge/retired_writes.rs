@@ -175,7 +175,7 @@ impl WriteCheck<'_> {
                 Some(index) => self.entry.commits[index as usize].commit.clone(),
                 None => reader.branch.get_commit_at(reader.nodes, source)?,
             };
-            if self.is_after_barrier(&first_header, version)? == Some(false) {
+            if self.rows.is_after_barrier(&first_header, version)? == Some(false) {
                 return Ok(true);
             }
         }
@@ -190,32 +190,7 @@ impl WriteCheck<'_> {
             return Ok(true);
         };
         let commit = &self.entry.commits[index as usize].commit;
-        Ok(self.is_after_barrier(commit, version)? == Some(true))
-    }
-
-    /// Returns whether the parent entry of `commit` is or follows the entry that made the commits of `version`
-    /// undeliverable. Returns `None` unless the log has both.
-    fn is_after_barrier(&self, commit: &Commit, version: SchemaVersion) -> Result<Option<bool>> {
-        let (branch, nodes) = (self.rows.reader.branch, self.rows.reader.nodes);
-        let pulled = commit.parents.iter().find_map(|parent| match parent {
-            Parent::Entry(entry) => Some(*entry),
-            Parent::Commit(_) => None,
-        });
-        let Some(pulled) = pulled.filter(|it| it.index <= branch.tip.index) else {
-            return Ok(None);
-        };
-        let (mut was_retired, mut reference) = (version < branch.first_live_version, branch.tip);
-        for entry in branch.read_entries(nodes, pulled.index + 1..=u64::MAX, Direction::Backward)? {
-            let entry = entry?;
-            (was_retired, reference) =
-                (was_retired && entry.get_retired_version() < Some(version), entry.previous);
-        }
-        let irreproducible = branch.list_irreproducible_versions().find(|&it| it > version);
-        let upgrade = irreproducible.and_then(|it| branch.get_version_info(it));
-        // The index of another log tells nothing.
-        let has_barrier = version < branch.first_live_version || upgrade.is_some();
-        Ok((reference == pulled && has_barrier)
-            .then(|| was_retired || upgrade.is_some_and(|it| it.entry_index <= pulled.index)))
+        Ok(self.rows.is_after_barrier(commit, version)? == Some(true))
     }
 
     fn check_row(
@@ -322,6 +297,54 @@ impl WriteCheck<'_> {
             }
         }
         Ok(false)
+    }
+}
+
+impl RowMerger<'_> {
+    /// Returns whether the parent entry of `commit` is or follows the entry that made the commits of `version`
+    /// undeliverable. Returns `None` unless the log has both.
+    pub(super) fn is_after_barrier(
+        &self,
+        commit: &Commit,
+        version: SchemaVersion,
+    ) -> Result<Option<bool>> {
+        let (branch, nodes) = (self.reader.branch, self.reader.nodes);
+        let pulled = commit.parents.iter().find_map(|parent| match parent {
+            Parent::Entry(entry) => Some(*entry),
+            Parent::Commit(_) => None,
+        });
+        let Some(pulled) = pulled.filter(|it| it.index <= branch.tip.index) else {
+            return Ok(None);
+        };
+        let (mut next_retired, mut reference) = (None, branch.tip);
+        for entry in branch.read_entries(nodes, pulled.index + 1..=u64::MAX, Direction::Backward)? {
+            let entry = entry?;
+            next_retired = entry.get_retired_version().filter(|&it| it >= version).or(next_retired);
+            reference = entry.previous;
+        }
+        let mut was_retired = version < branch.first_live_version && next_retired.is_none();
+        // An entry that retires a newer version does not tell whether an earlier one has retired this one.
+        let next_upgrade = branch.get_version_info(SchemaVersion(version.0 + 1));
+        if let Some(upgrade) =
+            next_upgrade.filter(|_| next_retired > Some(version) && reference == pulled)
+        {
+            for entry in branch.read_entries(
+                nodes,
+                upgrade.entry_index..=pulled.index,
+                Direction::Backward,
+            )? {
+                if let Some(retired) = entry?.get_retired_version() {
+                    was_retired = retired >= version;
+                    break;
+                }
+            }
+        }
+        let irreproducible = branch.list_irreproducible_versions().find(|&it| it > version);
+        let upgrade = irreproducible.and_then(|it| branch.get_version_info(it));
+        // The index of another log tells nothing.
+        let has_barrier = version < branch.first_live_version || upgrade.is_some();
+        Ok((reference == pulled && has_barrier)
+            .then(|| was_retired || upgrade.is_some_and(|it| it.entry_index <= pulled.index)))
     }
 }
 

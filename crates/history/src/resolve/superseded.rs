@@ -4,10 +4,50 @@ use anabranch_table::{MergeRule, SchemaVersion};
 
 use super::sides::Sides;
 use super::{ConflictedMerge, Side};
+use crate::omitted_write::WriteSummary;
 use crate::stamp::find_heads;
-use crate::{Assignment, Result, WriteId};
+use crate::{Assignment, Conflict, ConflictKind, Result, WriteId};
 
 impl ConflictedMerge<'_> {
+    /// Returns whether `conflict` is that of a delete by `winner` whose author had undeliverable updates of the
+    /// row. The other side must not have written the row, and no write or migration may have changed its key.
+    pub fn is_delete_after_omitted_update(
+        &self,
+        conflict: &Conflict,
+        winner: Side,
+    ) -> Result<bool> {
+        let (ConflictKind::Existence, [row]) = (conflict.kind, &conflict.rows[..]) else {
+            return Ok(false);
+        };
+        if self.find_side_row(winner, conflict.version, row)? != Some(None) {
+            return Ok(false);
+        }
+        Sides::run_with_window(self, true, |sides| {
+            let mut has_omitted_update = false;
+            for version in (1..=conflict.version.0).rev().map(SchemaVersion) {
+                let record = self.history.get_record(self.merged, version)?;
+                if record.schema.get_table(row.table).is_none() {
+                    break;
+                }
+                let key = sides.read_key(version, row)?;
+                let is_winning = |stamp| sides.find_side(stamp) != Some(winner.to_opposite());
+                let amending = key.amended.iter().flat_map(|it| it.list_commits());
+                let position = self.merged.get_first_position(version);
+                let omitted = sides.writes.reader.list_omitted_writes(version, row, position)?;
+                let mut summaries = omitted.iter().flat_map(|(_, summaries)| summaries);
+                if (version.0 > 1 && !record.lineage_map.is_identity(row.table))
+                    || !key.writes.iter().map(|it| &it.stamp).chain(amending).all(is_winning)
+                    || key.writes.iter().any(|it| it.write.kind.is_key_update())
+                    || !summaries.all(|it| matches!(it, WriteSummary::Update(_)))
+                {
+                    return Ok(false);
+                }
+                has_omitted_update |= !omitted.is_empty();
+            }
+            Ok(has_omitted_update)
+        })
+    }
+
     /// Returns the writes that decide a key or a cell until `assignments` are made at `version`, other than
     /// those that only the opposite of `loser` has. The rows of no side show what a part of the merge has
     /// written, so that is listed whichever side wins.

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Two local branches update one cell at a version that is then retired by force. Their merge reports the undeliverable commits, or
 # its `cell` conflict can be resolved.
-# Cause: the merge stops at the retired version, where Merging::add_choice neither discards a write nor writes the winning value again.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO issues VALUES (1, 'one')" a b

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # A clone updates a row at version 1 and deletes it at version 2. After a forced retirement of version 1, the delete is delivered,
 # at the latest with `resolve --ours`. No other clone has written the row.
-# Cause: the delete builds on the undeliverable update, which violates rule 4. The choice finds no write of the other side to
-# discard, and Merging::add_choice writes the winning value again only for a `cell` conflict.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO issues VALUES (1, 'one'), (2, 'two')" a b

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # A clone's delete of a row becomes undeliverable, so the row returns. After the next version is retired too, a new child of that
 # row is delivered without a conflict. No migration has read or changed either table.
-# Cause: RetiredSources::may_differ counts the graft of an undeliverable commit against all of its descendants, although those that
-# were written after its removal never had its writes.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY);

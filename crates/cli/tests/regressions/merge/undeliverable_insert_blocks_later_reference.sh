@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A clone that is newer than the remote learns that its insert of one issue is undeliverable. It then adds a child to another
 # issue, whose key that insert cannot have affected. The child is delivered without a conflict.
-# Cause: not located. The conflict needs the unpublished migration, and a published one that rekeys or copies the parent table.
+# Cause: the reference has no origins, because its author's branch had retired the older version, and the author still had the insert.
+# RetiredSources::may_differ then takes every omitted write to the parent table for a possible source of the parent's key.
 source "$(dirname "$0")/../common.sh"
 
 create_database "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT);

@@ -5,8 +5,10 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use anabranch_table::{ColumnId, SchemaVersion, TableId};
+use itertools::Itertools;
 
 use super::path::{Cells, PathReader, View};
+use crate::merge::row::RowMerger;
 use crate::merge::visit_entries;
 use crate::omitted_write::WriteSummary;
 use crate::stamp::Stamp;
@@ -79,8 +81,29 @@ fn scan_commits(paths: PathReader, inputs: &InputColumns) -> Result<RetiredCommi
         }
         found.grafts.extend(list_grafts(entry, paths.first_position, inputs));
     })?;
-    found.grafts.extend(list_grafts(paths.rows.entry, paths.first_position, inputs));
+    for graft in list_grafts(paths.rows.entry, paths.first_position, inputs) {
+        if may_have_omitted_writes(paths.rows, &graft)? {
+            found.grafts.push(graft);
+        }
+    }
     Ok(found)
+}
+
+/// Returns whether the author of a write may have had the writes that the incoming `graft` omits. One who had
+/// pulled the entry that made them undeliverable had only the graft.
+fn may_have_omitted_writes(rows: &RowMerger, graft: &Stamp) -> Result<bool> {
+    let omitted = &rows.entry.commits[(graft.position - rows.entry.first_position) as usize];
+    let versions = omitted.commit.omitted_writes.iter().map(|it| it.version).unique().collect_vec();
+    for (stamp, commit) in rows.entry.list_stamped_commits() {
+        if stamp.descends_from(graft) && commit.list_affected_changesets().next().is_some() {
+            for &version in &versions {
+                if rows.is_after_barrier(commit, version)? != Some(true) {
+                    return Ok(true);
+                }
+            }
+        }
+    }
+    Ok(false)
 }
 
 fn list_grafts(entry: &Entry, first_position: u64, inputs: &InputColumns) -> Vec<Stamp> {

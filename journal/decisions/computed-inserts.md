@@ -49,7 +49,7 @@ and marking it would stop `UPDATE ... RETURNING views` beside an upsert of a dai
 
 ## Plain inserts with integer keys
 
-To detect [a key from an earlier transaction](../bugs/open/key-from-query-fuses.md), a trial build marked each plain `INSERT` with an integer key that is no
+To detect [a key from an earlier transaction](../bugs/fixed/key-from-query-fuses.md), a trial build marked each plain `INSERT` with an integer key that is no
 reference. The two appends to the ledger then conflicted, and the resolution gave the right sum. The trial was acceptable only if a choice between two equal
 seeds kept both sides' work. Two clones each inserted the same seed, a child and an increment, and one of them set a note.
 
@@ -61,3 +61,20 @@ seeds kept both sides' work. Two clones each inserted the same seed, a child and
 
 The discards were listed, but an unattended clone would lose work that merges today. A choice that kept that work would instead give the children of
 one ledger row to the other, which is the loss that the conflict is there to prevent. The trial was dropped.
+
+The condition could be met only by a choice that joins the two rows, since one key can hold only one parent of both sides' children. Under `--on-conflict` such a choice gives exactly the rows
+that the join gives today, so an unattended clone gains nothing, and every equal seed gains a stop.
+
+## A query of an earlier transaction
+
+The trial assumed that the inserting transaction is all the evidence. A seed does not ask for the greatest key, though, and an append does, in the same clone.
+
+| Option | Why it lost |
+|---|---|
+| Keep the searches of a connection from one transaction to the next | Two `sql` commands, or a pool of connections, would escape it |
+| Record every scan that reaches the end of the keys, as within a transaction | Any listing of a table would make its later seeds conflict, as in the trial |
+| Store the record in the clone's state | A query would take the clone's lock and sync a file |
+| Remove the record at the next commit | One query can number the rows of several commits |
+| **An empty file for each table, created by a query for `max` of its key, for its last row, or for arithmetic on its count** | Chosen |
+
+A query that cannot create the file, as on a read-only disk, still answers. An insert that cannot tell whether the file exists counts as computed.

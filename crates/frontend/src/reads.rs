@@ -74,6 +74,10 @@ pub struct ResultReads {
     pub depends_on_row_set: bool,
     /// Whether such a value comes from an aggregate.
     pub has_derived_aggregate: bool,
+    /// Whether a value comes from `max`.
+    pub has_maximum: bool,
+    /// Whether a value can be the sum or the difference of a `count` and another number.
+    pub has_offset_count: bool,
 }
 
 /// Like [`find_value_reads`], for the result columns with `indexes`.
@@ -91,6 +95,8 @@ pub fn find_result_reads(query: &Query, indexes: &[usize]) -> ResultReads {
             || it.has_rank
             || (it.has_limit && it.has_arithmetic),
         has_derived_aggregate,
+        has_maximum: it.has_maximum,
+        has_offset_count: it.has_count && it.has_arithmetic,
     }
 }
 
@@ -114,6 +120,7 @@ struct Features {
     has_aggregate: bool,
     has_window_aggregate: bool,
     has_maximum: bool,
+    has_count: bool,
     /// An aggregate other than `min` and `max`.
     has_total: bool,
     /// A window function that numbers its rows.
@@ -136,6 +143,7 @@ impl Features {
                 self.has_window_aggregate |=
                     call.window.as_ref().is_some_and(|it| it.partition_by.is_empty());
                 self.has_maximum |= name == "max";
+                self.has_count |= name == "count";
                 self.has_total |= !matches!(name, "min" | "max" | "first_value");
             }
             _ => {}

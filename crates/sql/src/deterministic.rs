@@ -4,6 +4,7 @@
 //! [`DETERMINISTIC_FUNCTIONS`](crate::DETERMINISTIC_FUNCTIONS), and a date function fails if it would
 //! read the clock. Dependence on row order and on local tables is for the caller to refuse.
 
+use std::collections::BTreeSet;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
@@ -89,6 +90,8 @@ pub struct QueryInfo {
     pub columns: Vec<ResultColumn>,
     /// The columns that are read from each table. Reads of the source rows count for their table.
     pub reads: ColumnReads,
+    /// For a client's query, the tables whose next key can be computed from its result.
+    pub numbered_tables: BTreeSet<TableId>,
 }
 
 /// Runs deterministic queries on any schema. Use one engine per thread.

@@ -176,6 +176,9 @@ impl Engine {
                 transaction.lock_fork_reads().running.push(Arc::clone(fork_reads.insert(reads)));
             }
         }
+        if let PlanAction::Query(query) = &plan.action {
+            transaction.numbering.record_tables(&query.info.numbered_tables);
+        }
         let result = match &plan.action {
             PlanAction::Query(query) => sink.begin(&query.info.columns).and_then(|()| {
                 session

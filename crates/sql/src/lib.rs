@@ -22,6 +22,7 @@ mod extended;
 mod extension;
 pub mod limits;
 mod metered;
+mod numbered_tables;
 mod operation_log;
 mod optimizer;
 mod range_set;
@@ -54,6 +55,7 @@ pub use extension::{ExternalFunction, ExternalRows, ExternalTable, UsedColumns};
 pub use metered::{
     MAX_SCRIPT_PROCESSOR_TIME, Script, ScriptEngine, ScriptFailure, ScriptOutput, ScriptStatement,
 };
+pub use numbered_tables::NumberedTables;
 pub use operation_log::{LinkedCells, OperationLog, OperationRecorder, RowSource};
 pub use range_set::{MAX_RANGE_COUNT, RangeSet};
 pub use read_log::{ReadColumns, ReadLog};

@@ -7,6 +7,7 @@ use anabranch_frontend::{Action, Parameter, Resolved, TextRole, ValueType, token
 use anabranch_table::{ColumnType, Snapshot, TableId};
 
 use crate::dml::DmlPlan;
+use crate::numbered_tables::find_numbered_tables;
 use crate::optimizer::force_sort;
 use crate::scan::get_size_class;
 use crate::sqlite::{Connection, ConnectionOptions, Mode, Query};
@@ -265,7 +266,10 @@ impl Session {
         let mut action = match action {
             Action::Query(mut query) => {
                 force_sort(&mut query);
-                PlanAction::Query(connection.compile(query)?)
+                let numbered_tables = find_numbered_tables(connection.schema(), &query);
+                let mut query = connection.compile(query)?;
+                query.info.numbered_tables = numbered_tables;
+                PlanAction::Query(query)
             }
             Action::Mutation(mutation) => {
                 PlanAction::Dml(DmlPlan::compile(connection, *mutation)?.into())

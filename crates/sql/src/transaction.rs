@@ -9,7 +9,8 @@ use anabranch_table::{HiddenKeyGenerator, RowId, Snapshot, TableId};
 use anabranch_tree::NodeStore;
 
 use crate::dml::SequenceLog;
-use crate::{ReadLog, ReadSet, SqlError};
+use crate::numbered_tables::NumberingQueries;
+use crate::{NumberedTables, ReadLog, ReadSet, SqlError};
 
 /// The rows that a transaction has written with the values that they had at its start. No difference
 /// of snapshots shows those writes.
@@ -52,6 +53,7 @@ pub struct Transaction {
     /// What the last statement read. It is recorded only if the caller sets `Some`.
     pub last_reads: Option<ReadSet>,
     pub(crate) sequences: SequenceLog,
+    pub(crate) numbering: NumberingQueries,
     start_time: i64,
     /// The source of the keys of rows in tables without a primary key.
     pub hidden_keys: HiddenKeyGenerator,
@@ -90,6 +92,7 @@ impl Transaction {
             read_set: Some(ReadSet::default()),
             last_reads: None,
             sequences: SequenceLog::default(),
+            numbering: NumberingQueries::default(),
             start_time,
             hidden_keys,
             has_stored_chunks: false,
@@ -100,6 +103,12 @@ impl Transaction {
             fork_reads: Arc::default(),
             is_recording_fork: false,
         }
+    }
+
+    /// Makes the queries of this transaction count for the inserts of all others that have `tables`.
+    pub fn with_numbered_tables(mut self, tables: Arc<dyn NumberedTables>) -> Self {
+        self.numbering.shared = Some(tables);
+        self
     }
 
     /// Continues with the rows `snapshot`, to which the edits that `reads` describes have turned `start`.
@@ -131,6 +140,7 @@ impl Transaction {
             fork_reads: Arc::clone(&self.fork_reads),
             is_recording_fork: self.is_recording_fork || self.read_set.is_some(),
             read_set: None,
+            numbering: self.numbering.clone(),
             has_local_rows: self.has_local_rows,
             unknown_tables: self.unknown_tables.clone(),
             ..Self::with_start_time(self.snapshot.clone(), self.start_time, &[])

@@ -25,7 +25,7 @@ The analysis of `UPDATE` also counts join conditions and compound queries, so id
 ## Cost
 
 Two clones that make the same copy of a row now conflict. Equal rows still fuse if the table has only key columns, or if the client
-computed the key [in an earlier transaction](../open/key-from-query-fuses.md).
+computed the key [in an earlier transaction](key-from-query-fuses.md).
 
 ## Tests
 

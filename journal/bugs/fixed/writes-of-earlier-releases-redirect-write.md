@@ -57,6 +57,10 @@ In these cases the commit has the bytes of one that only updates cells, so no me
 
 Stopping at all of them would make every pending update of those releases conflict with any concurrent write to its row.
 
+The first case was checked again against `record_delta` of 0.2.0. It records the net delta, the written columns that were read, and the kind `Replacement` only if an `ON DELETE` action ran.
+`DELETE FROM users; INSERT INTO users (id, name) VALUES (5, 'Bob')` and `UPDATE users SET name = 'Bob'` therefore give one write, and the working set has no more. The manual of that
+release says that both merge as an update. A conflict for the first would be one for the second, which is an ordinary edit of another cell, and would change what a stored commit means.
+
 ## Tests
 
 `merge/unpushed_key_update_of_earlier_release_redirects_update`, `merge/released_choice_between_parents_redirects_child`, and `legacy_writes.rs` of `anabranch-history`.

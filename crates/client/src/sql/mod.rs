@@ -10,6 +10,7 @@ mod concurrent_changes;
 mod connection;
 mod json;
 mod moved_rows;
+mod numbered_tables;
 mod parameters;
 mod procedures;
 mod remote_script;

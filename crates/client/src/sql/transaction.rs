@@ -74,7 +74,8 @@ impl OpenTransaction {
     ) -> Result<Self> {
         let update = is_exclusive.then(|| begin_update(storage, &interrupt)).transpose()?;
         let start = storage.load_workspace()?;
-        let rows = Transaction::new(start.get_snapshot()?, &start.state.id.0);
+        let rows = Transaction::new(start.get_snapshot()?, &start.state.id.0)
+            .with_numbered_tables(Arc::new(storage.clone()));
         let mut transaction = Self { update, interrupt, ..Self::new(storage, start, rows) };
         if !is_exclusive {
             transaction.record_unchanged_rows();

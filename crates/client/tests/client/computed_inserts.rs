@@ -138,6 +138,32 @@ fn inserts_of_one_row_join() {
 }
 
 #[test]
+fn plain_inserts_conflict_once_their_clones_have_asked_for_the_greatest_key() {
+    let insert = "INSERT INTO jobs VALUES (2, 'build')";
+    for (query, sql, outcome) in [
+        ("SELECT max(id) FROM jobs", insert, " => conflict"),
+        ("SELECT coalesce((SELECT max(id) FROM jobs), 0) + 1", insert, " => conflict"),
+        ("SELECT count(*) + 1 FROM jobs", insert, " => conflict"),
+        ("SELECT * FROM jobs ORDER BY id DESC LIMIT 1", insert, " => conflict"),
+        ("SELECT id FROM jobs ORDER BY 1 DESC LIMIT 1", insert, " => conflict"),
+        ("SELECT max(id) FROM jobs", "REPLACE INTO jobs VALUES (2, 'build')", " => conflict"),
+        ("SELECT max(id) FROM jobs", "INSERT OR IGNORE INTO jobs VALUES (2, 'build')", ""),
+        ("SELECT max(id) FROM notes", insert, ""),
+        ("SELECT id, max(kind) FROM jobs", insert, ""),
+        ("SELECT count(*) FROM jobs", insert, ""),
+        ("SELECT * FROM jobs ORDER BY id DESC LIMIT 20", insert, ""),
+        ("SELECT * FROM jobs ORDER BY id LIMIT 1", insert, ""),
+    ] {
+        let script = format!(
+            "a edit {query}\nb edit {query}\na push {sql}\nb commit {sql}\nb sync{outcome}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+    let script = format!("b edit SELECT max(id) FROM jobs\na push {insert}\nb push {insert}");
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
 fn first_increments_conflict_whatever_follows_them() {
     let seed =
         "INSERT OR IGNORE INTO hits VALUES ('home', 0, 0); UPDATE hits SET plain = plain + 1";

@@ -235,10 +235,10 @@ pub(super) fn is_counter(table: &TableSchema, column: ColumnId) -> bool {
         && !table.indexes.iter().any(|index| index.is_unique && index.columns.contains(&column))
 }
 
-fn is_integer(table: &TableSchema, column: ColumnId) -> bool {
+pub(crate) fn is_integer(table: &TableSchema, column: ColumnId) -> bool {
     table.get_column(column).is_some_and(|it| it.column_type == ColumnType::Integer)
 }
 
-pub(super) fn is_reference(table: &TableSchema, column: ColumnId) -> bool {
+pub(crate) fn is_reference(table: &TableSchema, column: ColumnId) -> bool {
     table.foreign_keys.iter().any(|key| key.columns.contains(&column))
 }

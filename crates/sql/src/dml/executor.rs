@@ -35,9 +35,11 @@ pub(crate) fn execute_dml(
     let mut has_stored_chunks = false;
     let has_computed_keys = match plan.keys.origin {
         KeyOrigin::Identity => false,
-        KeyOrigin::Client => transaction.read_set.as_ref().is_some_and(|reads| {
-            has_read_counter(connection.schema(), &plan.table, reads, &transaction.reads)
-        }),
+        KeyOrigin::Client => {
+            transaction.read_set.as_ref().is_some_and(|reads| {
+                has_read_counter(connection.schema(), &plan.table, reads, &transaction.reads)
+            }) || transaction.numbering.is_numbered(&plan.table)
+        }
         KeyOrigin::Sequence => true,
     };
     let mut executor = Executor {

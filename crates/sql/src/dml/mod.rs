@@ -15,6 +15,7 @@ mod row_writer;
 mod sequence_log;
 mod write_buffer;
 
+pub(crate) use computed_keys::{is_integer, is_reference};
 pub(crate) use executor::execute_dml;
 pub(crate) use plan::DmlPlan;
 pub(crate) use sequence_log::SequenceLog;

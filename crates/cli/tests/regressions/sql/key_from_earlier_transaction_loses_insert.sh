@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Two equal rows do not become one if earlier transactions had computed their key.
-# Cause: nothing tells such an insert from one that two clones make to get the same row.
 # CONTROL=1 computes the key in the INSERT.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE ledger (id INTEGER PRIMARY KEY, amount INTEGER)" "INSERT INTO ledger VALUES (1, 100)" a b

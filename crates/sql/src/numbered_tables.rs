@@ -1,0 +1,83 @@
+//! Finds the tables whose next key a client computes from a query, so that a later transaction's plain insert of
+//! that key counts as computed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anabranch_frontend::{
+    ColumnReads, ExpressionKind, Query, find_expression_reads, find_reads, find_result_reads,
+};
+use anabranch_table::{ColumnId, Schema, TableId, TableSchema};
+
+use crate::dml::{is_integer, is_reference};
+
+/// The tables for whose greatest key any transaction of a database has asked.
+pub trait NumberedTables: Send + Sync {
+    /// Returns whether `table` may have been recorded.
+    fn contains_table(&self, table: TableId) -> bool;
+
+    /// Records `table`, and returns whether it was absent. A database that cannot be written records nothing.
+    fn record_table(&self, table: TableId) -> bool;
+}
+
+/// One transaction's access to the [`NumberedTables`] of its database.
+#[derive(Clone, Default)]
+pub(crate) struct NumberingQueries {
+    pub shared: Option<Arc<dyn NumberedTables>>,
+    /// The tables that this transaction has been the first to record.
+    added_tables: BTreeSet<TableId>,
+}
+
+impl NumberingQueries {
+    pub fn record_tables(&mut self, tables: &BTreeSet<TableId>) {
+        if let Some(shared) = &self.shared {
+            self.added_tables.extend(tables.iter().filter(|&&table| shared.record_table(table)));
+        }
+    }
+
+    /// Returns whether a query may have given the client the next key of `table`. For a key of several columns,
+    /// the scans of this transaction tell more exactly what its own queries have searched.
+    pub fn is_numbered(&self, table: &TableSchema) -> bool {
+        let is_exact = table.primary_key.len() > 1 && self.added_tables.contains(&table.id);
+        !is_exact
+            && find_number_column(table).is_some()
+            && self.shared.as_ref().is_some_and(|shared| shared.contains_table(table.id))
+    }
+}
+
+/// Returns the last key column of `table`, if the table is synced and a client can number its rows in that column.
+fn find_number_column(table: &TableSchema) -> Option<ColumnId> {
+    let column = table.primary_key.last().copied().filter(|_| !table.is_local);
+    column.filter(|&id| is_integer(table, id) && !is_reference(table, id))
+}
+
+/// Returns the tables of which `query` yields the greatest key, the row with that key, or arithmetic on a count.
+pub(crate) fn find_numbered_tables(schema: &Schema, query: &Query) -> BTreeSet<TableId> {
+    let mut tables = BTreeSet::new();
+    let mut add_tables = |reads: ColumnReads, needs_key: bool| {
+        tables.extend(reads.into_iter().filter_map(|(id, columns)| {
+            let column = find_number_column(schema.get_table(id)?)?;
+            (!needs_key || columns.contains(&column)).then_some(id)
+        }))
+    };
+    let indexes = Vec::from_iter(0..query.get_column_count());
+    let all = find_result_reads(query, &indexes);
+    for &index in indexes.iter().filter(|_| all.has_maximum || all.has_offset_count) {
+        let reads = find_result_reads(query, &[index]);
+        if reads.has_offset_count {
+            add_tables(find_reads(query), false);
+        } else if reads.has_maximum {
+            add_tables(reads.columns, true);
+        }
+    }
+    let has_one_row = query.limit.as_ref().is_some_and(|limit| match &limit.kind {
+        ExpressionKind::Number(text) => &**text == "1",
+        // Some drivers bind every limit. A page of rows has more columns than a key.
+        _ => indexes.len() == 1,
+    });
+    if has_one_row {
+        let terms = query.order_by.iter().filter(|term| term.is_descending);
+        add_tables(find_expression_reads(query, terms.map(|term| &term.expression)), true);
+    }
+    tables
+}

@@ -20,7 +20,7 @@ of an earlier release or a lazy clone.
 | An assignment that its rule prefers was refused (same page) | 3 | No | Fixed |
 | [A twice reverted write returned](../bugs/fixed/retirement-restores-twice-reverted-write.md) | 2 | Yes | Fixed |
 | [An unrelated parent gives a false conflict](../bugs/open/retirement-gives-false-conflict.md) | 3 | No | Open |
-| [A policy skips a failing uncommitted row](../bugs/open/policy-skips-failing-uncommitted-row.md) | 3 | Yes | Open |
+| [A policy skips a failing uncommitted row](../bugs/fixed/policy-skips-failing-uncommitted-row.md) | 3 | Yes | Open |
 
 The tester wrote these fixes, so nobody else has tested them. Eight histories aimed at the exemption of references that the log had accepted, and found nothing.
 

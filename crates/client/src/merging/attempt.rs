@@ -116,6 +116,7 @@ impl Merging<'_> {
             let merger = StageMerger {
                 update: self.update,
                 connections: self.connections,
+                uncommitted_refusals: &self.uncommitted_refusals,
                 drafts: &self.drafts,
                 timelines: &self.timelines,
                 signature: &self.signature,

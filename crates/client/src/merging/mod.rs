@@ -102,6 +102,8 @@ pub(crate) struct Merging<'a> {
     update: &'a mut Update,
     connections: &'a ConnectionCache,
     source: MergeSource,
+    /// The failures of the next migration on uncommitted rows. A stopped merge does not keep them.
+    uncommitted_refusals: Vec<Conflict>,
     drafts: [Draft; STAGE_COUNT],
     /// `drafts` before this command.
     resumed_drafts: [Draft; STAGE_COUNT],
@@ -134,6 +136,7 @@ impl<'a> Merging<'a> {
             update,
             connections,
             source,
+            uncommitted_refusals: Vec::new(),
             drafts: Default::default(),
             resumed_drafts: Default::default(),
             timelines: StageTimelines::default(),
@@ -154,6 +157,11 @@ impl<'a> Merging<'a> {
     /// for the network.
     pub fn without_fetching(self) -> Self {
         Self { fetches_history: false, ..self }
+    }
+
+    /// Makes the merge treat `uncommitted_refusals` as conflicts of the uncommitted changes.
+    pub fn with_uncommitted_refusals(self, uncommitted_refusals: Vec<Conflict>) -> Self {
+        Self { uncommitted_refusals, ..self }
     }
 
     /// With `accepts_consequences`, rows that migrations drop or rekey because of the clone's writes are

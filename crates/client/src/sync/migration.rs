@@ -2,8 +2,10 @@
 
 use std::cell::Cell;
 
-use anabranch_history::Conflict;
-use anabranch_migrate::MigrateError;
+use anabranch_history::{Conflict, Side};
+use anabranch_migrate::{MigrateError, RowFailure};
+use anabranch_store::ChunkHash;
+use anabranch_table::RowId;
 use itertools::Itertools;
 
 use super::exchange::{Exchange, StepResult};
@@ -20,7 +22,7 @@ use crate::{
 };
 
 /// What a sync does first, because the last migration has failed without it.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Default, PartialEq)]
 enum Preparation {
     #[default]
     Nothing,
@@ -28,17 +30,25 @@ enum Preparation {
     Pull,
     /// Also applies the policy to the commits on which the migration has failed.
     ResolveFailures,
+    /// Applies the policy to the uncommitted changes of this working set, on which the migration has failed.
+    ResolveUncommittedFailures(ChunkHash, Vec<Conflict>),
 }
 
 impl Preparation {
-    fn run(self, exchange: &mut Exchange, policy: ConflictPolicy) -> StepResult<()> {
-        let conflicts = match self {
+    fn run(&self, exchange: &mut Exchange, policy: ConflictPolicy) -> StepResult<()> {
+        let (conflicts, working_set) = match self {
             Self::Nothing => return Ok(()),
-            Self::Pull => Vec::new(),
-            Self::ResolveFailures => list_migration_conflicts(exchange.update)?,
+            Self::Pull => (Vec::new(), None),
+            Self::ResolveFailures => (list_migration_conflicts(exchange.update)?, None),
+            Self::ResolveUncommittedFailures(hash, conflicts) => (conflicts.clone(), Some(*hash)),
         };
         let tip = exchange.update.get_head().get_tip();
-        let refusal = (!conflicts.is_empty()).then_some(Refusal { conflicts, tip, fetched: None });
+        let refusal = (!conflicts.is_empty()).then_some(Refusal {
+            conflicts,
+            tip,
+            working_set,
+            fetched: None,
+        });
         pull_entries(exchange, None, policy, refusal)
     }
 }
@@ -46,6 +56,27 @@ impl Preparation {
 /// Returns the conflicts that a failed migration has recorded as a stopped pull.
 fn list_migration_conflicts(workspace: &Workspace) -> Result<Vec<Conflict>> {
     Ok(workspace.read_stopped_merge()?.map_or(Vec::new(), |it| it.into_refusals(workspace)))
+}
+
+/// Returns those of the next migration's `failures` that name a synced row with an uncommitted change.
+fn list_uncommitted_conflicts(
+    workspace: &Workspace,
+    failures: &[RowFailure],
+) -> Result<Vec<Conflict>> {
+    let (nodes, edited) = (workspace.stores.get_nodes(), workspace.get_snapshot()?);
+    let (committed, mut conflicts) =
+        (workspace.get_history().get_head(workspace.get_head())?, Vec::new());
+    for failure in failures {
+        for RowId { table, key } in &failure.rows {
+            if edited.schema.get_table(*table).is_some_and(|it| !it.is_local)
+                && edited.get_row(nodes, *table, key)? != committed.get_row(nodes, *table, key)?
+            {
+                conflicts.push(Conflict::from_failure(workspace.get_version(), failure.clone()));
+                break;
+            }
+        }
+    }
+    Ok(conflicts)
 }
 
 /// Implements [`crate::Repository::migrate_and_sync`]. It tries the sync first, so a clone at the
@@ -59,7 +90,7 @@ pub(crate) fn migrate_and_sync(
     let (mut migration, mut total) = (MigrateReport::default(), SyncReport::default());
     let mut preparation = Preparation::Nothing;
     let result = loop {
-        let (result, progress) = attempt_sync(storage, connections, remote, (policy, preparation));
+        let (result, progress) = attempt_sync(storage, connections, remote, (policy, &preparation));
         let error = match result {
             Ok(report) => break Ok(report),
             Err(Error::AfterResolution { cause, .. }) => *cause,
@@ -70,13 +101,16 @@ pub(crate) fn migrate_and_sync(
         let Error::SchemaVersion(VersionError::Older { local, .. }) = error else {
             break Err(error);
         };
-        let mut report = MigrateReport::default();
+        let (mut report, working_set) =
+            (MigrateReport::default(), storage.read_state()?.working_set);
         let result = count_pulled_commits(storage, &mut total.pulled_commit_count, || {
             migrate_from_remote(storage, connections, remote, &mut report)
         });
         let last_preparation = std::mem::take(&mut preparation);
         let has_pulled = last_preparation != Preparation::Nothing && report.applied.is_empty();
         let is_choosing = matches!(policy, ConflictPolicy::Choose(_));
+        // A migration lists only its first failures, so their resolution repeats while it resolves any.
+        let has_progressed = has_resolved || last_preparation == Preparation::Pull;
         match result {
             // A lazy clone that is far behind has to resolve its conflicts before each migration.
             Err(Error::Refused { code: ErrorCode::Limit, .. }) if !has_pulled => {
@@ -88,13 +122,22 @@ pub(crate) fn migrate_and_sync(
             {
                 preparation = Preparation::Pull
             }
-            // A migration lists only its first failures, so this repeats while it resolves any.
             Err(Error::Migrate(MigrateError::RowsRejected { .. }))
                 if is_choosing
-                    && (has_resolved || last_preparation == Preparation::Pull)
+                    && has_progressed
                     && !list_migration_conflicts(&*storage.load_workspace()?)?.is_empty() =>
             {
                 preparation = Preparation::ResolveFailures
+            }
+            Err(Error::Migrate(MigrateError::RowsRejected { ref failures, .. }))
+                if policy == ConflictPolicy::Choose(Side::Theirs)
+                    && has_progressed
+                    && let Some(hash) = working_set
+                    && let conflicts =
+                        list_uncommitted_conflicts(&*storage.load_workspace()?, failures)?
+                    && !conflicts.is_empty() =>
+            {
+                preparation = Preparation::ResolveUncommittedFailures(hash, conflicts)
             }
             Ok(()) if report.schema_version > local => {}
             Ok(()) => break Err(error),
@@ -134,7 +177,7 @@ fn attempt_sync(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     remote: Option<&str>,
-    (policy, preparation): (ConflictPolicy, Preparation),
+    (policy, preparation): (ConflictPolicy, &Preparation),
 ) -> (Result<SyncReport>, SyncReport) {
     let progress = Cell::default();
     let steps = |exchange: &mut Exchange| {

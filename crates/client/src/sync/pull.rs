@@ -5,7 +5,7 @@
 //! clone has pulled, and every commit that the clone knows to be acknowledged.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Commit, Conflict, HistoryError};
+use anabranch_history::{Commit, HistoryError};
 use anabranch_mirror::{Mirror, MirrorError, MissingHistory, VersionRange};
 use anabranch_table::SchemaVersion;
 use itertools::Itertools;
@@ -121,7 +121,7 @@ fn fetch_and_merge(
             continue;
         }
         exchange.update.keep_guards(current.guard.take());
-        match merge_mirror(exchange, &current.mirror, &pending, policy, refusals) {
+        match merge_mirror(exchange, &current.mirror, &pending, policy, refusal.as_ref()) {
             Ok(()) => {
                 if current.unstored.is_some() {
                     exchange.update.set_head(current.mirror.branch.clone());
@@ -176,7 +176,7 @@ fn merge_mirror(
     mirror: &Mirror,
     pending: &PendingSummary,
     policy: ConflictPolicy,
-    refusals: &[Conflict],
+    refusal: Option<&Refusal>,
 ) -> Result<()> {
     require_common_chain(exchange.update.get_head(), mirror.branch.get_chain(), "the remote")?;
     require_last_entry(exchange.update, mirror)?;
@@ -195,9 +195,18 @@ fn merge_mirror(
         update.state.stopped_merge = None;
     } else {
         let is_only_author = *is_first_push && mirror.branch.get_commit_count() == known_count;
-        let (mirror, refusals) = (mirror.hash, refusals.to_vec());
+        let (mirror, conflicts) =
+            (mirror.hash, refusal.map_or(Vec::new(), |it| it.conflicts.clone()));
+        let (refusals, uncommitted_refusals) = match refusal.and_then(|it| it.working_set) {
+            None => (conflicts, Vec::new()),
+            Some(hash) if update.state.working_set == Some(hash) => (Vec::new(), conflicts),
+            // A later edit may have corrected the rows.
+            Some(_) => Default::default(),
+        };
         let source = MergeSource::Remote { mirror, refusals, checks_late_commits: true };
-        let merging = Merging::new(update, connections, source).without_fetching();
+        let merging = Merging::new(update, connections, source)
+            .without_fetching()
+            .with_uncommitted_refusals(uncommitted_refusals);
         let merged = merging.with_accepted_consequences(is_only_author).run(policy)?;
         report.record_resolution(update, merged.resolved_conflict_count, merged.writes)?;
         // The commits that the merge found in the mirror were delivered by an unanswered push.

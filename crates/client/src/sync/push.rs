@@ -7,6 +7,7 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, CommitKind, Conflict, ConflictKind, EntryReference, LogTimeline};
 use anabranch_mirror::VersionRange;
 use anabranch_protocol::{DEFAULT_BRANCH, PushStatus};
+use anabranch_store::ChunkHash;
 use anabranch_table::SchemaVersion;
 
 use super::batches::{PushPlan, push_batches};
@@ -48,6 +49,8 @@ pub(super) struct Refusal {
     pub conflicts: Vec<Conflict>,
     /// The last entry of the branch when the commits were read.
     pub tip: EntryReference,
+    /// If `conflicts` are those of the uncommitted changes, the working set that has them.
+    pub working_set: Option<ChunkHash>,
     /// The mirror, if the refusal had its entries.
     pub fetched: Option<Box<FetchedMirror>>,
 }
@@ -133,10 +136,20 @@ pub(super) fn push_commits(
             // commits again together with their causes.
             conflicts
                 .retain(|it| it.kind != ConflictKind::KeyCollision && it.consequences.is_empty());
-            Ok(PushResult::Refused(Refusal { conflicts, tip, fetched: fetched.transpose()? }))
+            Ok(PushResult::Refused(Refusal {
+                conflicts,
+                tip,
+                working_set: None,
+                fetched: fetched.transpose()?,
+            }))
         }
         Some(PushStatus::RetiredVersion(_) | PushStatus::IrreproducibleMigration(_)) => {
-            Ok(PushResult::Refused(Refusal { conflicts: Vec::new(), tip, fetched: None }))
+            Ok(PushResult::Refused(Refusal {
+                conflicts: Vec::new(),
+                tip,
+                working_set: None,
+                fetched: None,
+            }))
         }
         Some(_) => Err(create_version_error(head, &reply.chain).into()),
     }
@@ -146,7 +159,7 @@ pub(super) fn push_commits(
 /// `migrate`, so the pull must precede a version error.
 fn request_pull_of_claim(exchange: &Exchange) -> Option<PushResult> {
     let tip = exchange.update.get_head().get_tip();
-    let refusal = Refusal { conflicts: Vec::new(), tip, fetched: None };
+    let refusal = Refusal { conflicts: Vec::new(), tip, working_set: None, fetched: None };
     exchange.update.state.delivery.claim_in_doubt.map(|_| PushResult::Refused(refusal))
 }
 

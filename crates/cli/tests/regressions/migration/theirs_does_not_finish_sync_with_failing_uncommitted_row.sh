@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # `sync --migrate --on-conflict theirs` discards an uncommitted write on which the published migration fails, as it does a committed
 # one, and delivers the commits.
-# Cause: a failed migration records conflicts only for commits, so the policy finds none to resolve.
 # CONTROL=1 commits that write.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO issues VALUES (1, 'first')" a b

@@ -84,6 +84,7 @@ pub(super) type StageTimelines = RefCell<[Option<(EntryReference, Rc<LogTimeline
 pub(super) struct StageMerger<'a> {
     pub update: &'a Update,
     pub connections: &'a ConnectionCache,
+    pub uncommitted_refusals: &'a [Conflict],
     pub drafts: &'a [Draft; STAGE_COUNT],
     pub timelines: &'a StageTimelines,
     pub signature: &'a Signature,

@@ -19,7 +19,7 @@ pub(super) fn merge_uncommitted(merger: &StageMerger, new: &mut Workspace) -> Re
         commits,
         upgrades: &[],
         incoming: (Side::Ours, ours),
-        refusals: &[],
+        refusals: merger.uncommitted_refusals,
         kind: CommitKind::Stashed,
         message: String::new(),
         needs_commit: false,
@@ -36,7 +36,8 @@ pub(super) fn merge_uncommitted(merger: &StageMerger, new: &mut Workspace) -> Re
         let parents = new.state.branch.list_parents();
         let stage = create_stage(1, &head, parents, &stashed.commits, &stashed.branch);
         // The edits can remove a conflict of the stashed changes, so the two are resolved together.
-        let is_separate = edits.is_none() || merger.drafts[1].is_empty();
+        let is_separate = edits.is_none()
+            || (merger.drafts[1].is_empty() && merger.uncommitted_refusals.is_empty());
         match (is_separate.then(|| merger.merge_stage(&stage)).transpose()?, &edits) {
             (Some(Ok(result)), _) => new.set_stashed_commits(result.commits, result.branch),
             (Some(Err(stop)), None) => return Ok(Err(stop)),

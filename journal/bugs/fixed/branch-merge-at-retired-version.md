@@ -14,11 +14,11 @@ A resolution must not amend a version that the default branch has retired, becau
 
 ## Fix
 
-The version of the conflict itself is exempt too. The default branch cannot have both of its writes, so a commit of the merge is undeliverable in any case. The next sync reports it with the resolution.
+In a merge into the default branch, the version of the conflict itself is exempt too. The remote cannot have both of its writes, so a commit of the merge is undeliverable in any case. The next sync reports it with the resolution.
 
 ## Attempts that failed
 
-None.
+The exemption first applied to every branch. Another branch must not gain a commit that the default one can never merge, so its resolution was then refused with a hint that led nowhere, in seed 303 of the model test.
 
 ## Cost
 

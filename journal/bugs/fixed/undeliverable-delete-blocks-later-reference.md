@@ -27,4 +27,4 @@ That search reads the entries back to the previous retirement. It runs only for 
 
 ## Tests
 
-`merge/undeliverable_delete_blocks_later_reference`.
+`merge/undeliverable_delete_blocks_later_reference`, and seed 1443 of the model test, which was an expected failure.

@@ -9,7 +9,7 @@ inferred the causes from them.
 
 | Seed of the command model | Failure |
 |---|---|
-| 1443, 1731 | A branch merge leaves out a write of a version that was retired by force. Until that merge is pushed, a new child of the written row has a false conflict that only `theirs` wins, and `migrate abort` moves its commit to a branch |
+| 1731 | A branch merge leaves out a write of a version that was retired by force. Until that merge is pushed, a new child of the written row has a false conflict that only `theirs` wins, and `migrate abort` moves its commit to a branch |
 | 2126 | One side has reverted an identical row, and the other has reverted that revert. `ours` also discards and lists a third identical insert of the key, instead of moving it |
 | 192 | A delete conflicts with a delete and a reinsert, but merges with them if a migration precedes the reinsert |
 | 966 | A choice against a `MAX` cell discards a later write to it only if that has the same schema version |

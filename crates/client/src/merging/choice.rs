@@ -268,8 +268,10 @@ impl Merging<'_> {
         // The default branch already refuses such a commit of ours, which must still be able to lose.
         let ours = stop.get_incoming_commits().iter().filter(|_| stop.incoming_side == Side::Ours);
         let written = ours.filter_map(|commit| commit.get_oldest_written_version());
-        // So must the writes of a conflict at such a version, which the default branch cannot have both.
-        written.chain([stop.get_version()]).fold(version, Ord::min).max(own_version)
+        // So must a write of a conflict at such a version in that branch, whose next sync reports it anyway.
+        let conflicting =
+            (self.update.state.branch_name == DEFAULT_BRANCH).then(|| stop.get_version());
+        written.chain(conflicting).fold(version, Ord::min).max(own_version)
     }
 }
 

@@ -56,7 +56,6 @@ const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (192, "late_delete_meets_no_reinsert", MIGRATION_EFFECT),
     (966, "choice_spares_write_of_newer_version", MIGRATION_EFFECT),
     (1344, "obsolete_conflict_of_older_version", MIGRATION_EFFECT),
-    (1443, "undeliverable_write_of_merged_branch_blocks_reference", "discarded unrelated write"),
     (
         1731,
         "undeliverable_write_of_merged_branch_blocks_reference",
@@ -125,7 +124,7 @@ fn commands_that_need_a_hint_or_met_a_fixed_bug_pass() {
     run_seeds(
         vec![
             113, 141, 160, 177, 299, 303, 355, 447, 823, 908, 952, 1101, 1184, 1324, 1372, 1392,
-            1435, 1726, 1834, 1855, 1865, 1932, 2051, 2123, 2571, 3179, 3676, 100650, 100804,
+            1435, 1443, 1726, 1834, 1855, 1865, 1932, 2051, 2123, 2571, 3179, 3676, 100650, 100804,
             101219,
         ],
         |seed| run_plans(&create_plans(seed)),

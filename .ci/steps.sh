@@ -1,7 +1,7 @@
 # Sourced by .ci/run, which sets $log_directory and $is_concurrent. Runs named steps and reports their results.
 
 step_names=()
-trap 'for group_id in $(jobs -p); do kill -- "-$group_id"; done 2>/dev/null' EXIT
+trap 'for group_id in $(jobs -pr; jobs -ps); do kill -- "-$group_id"; done 2>/dev/null' EXIT
 trap 'exit 2' INT TERM HUP
 # Each step gets a process group, so that the trap above ends its descendants too.
 set -m

@@ -63,6 +63,19 @@ fn another_wrong_result_fails_until_it_is_recorded() {
 }
 
 #[test]
+fn the_runner_does_not_signal_the_id_of_a_job_that_has_ended() {
+    let wait_for_job = "until [ -s job ] && [ ! -e /proc/$(cat job) ]; do sleep 0.05; done";
+    let suite = create_suite(wait_for_job, "");
+    // The parent of a script is `timeout`, whose parent is the job.
+    suite.write_file("area/other.sh", "#!/bin/sh\ncut -d ' ' -f 4 /proc/$PPID/stat >job\n");
+    let variables = [("JOB_COUNT", "2"), ("BASH_FUNC_kill%%", "() { echo kill \"$@\"; }")];
+    let output = run_scripts(&suite, &[], &variables).expect_success().stdout;
+    let job_id = std::fs::read_to_string(suite.get_directory().join("job")).unwrap();
+    let (_, signaled_ids) = output.split_once("kill").unwrap();
+    assert!(signaled_ids.split_whitespace().all(|id| id != job_id.trim()), "{output}");
+}
+
+#[test]
 fn each_script_is_either_timed_or_untimed() {
     let suite = create_suite("require_idle_machine\nexit 1", "");
     let summaries = [("--timed", "0 passed, 1 failed"), ("--untimed", "1 passed, 0 failed")];

@@ -32,7 +32,7 @@ pub fn run_examples(page: &Page, setup: Option<&Snippet>, sandbox: &Sandbox) -> 
     let address_pattern = Regex::new(r"(?:db([0-9])|127\.0\.0\.1):[0-9]+").unwrap();
     let script = steps.iter().enumerate().map(|(index, step)| format_step(index, step)).join("");
     let script = address_pattern.replace_all(&script, replacement);
-    let script = format!("trap 'set +e; kill $(jobs -p) 2> /dev/null; wait' EXIT\n{script}");
+    let script = format!("trap 'set +e; kill $(jobs -pr) 2> /dev/null; wait' EXIT\n{script}");
     let node_path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/drivers/node_modules");
     let shell = Output::collect(
         sandbox.create_command("bash", &["-c", &script]).env("NODE_PATH", node_path),

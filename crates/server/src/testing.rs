@@ -211,9 +211,27 @@ impl TestCluster {
         self.nodes.iter().flatten().map(|node| node.components.metrics.pulls.get()).sum()
     }
 
+    /// Waits until every running node has a checkpoint that covers the whole log.
+    pub fn write_checkpoints(&self) {
+        let nodes = self.nodes.iter().flatten();
+        let nodes = Vec::from_iter(nodes.flat_map(|node| node.components.cluster.get_node()));
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        loop {
+            let last_index = nodes.iter().map(|node| node.get_status().last_log_index).max();
+            if nodes.iter().all(|node| Some(node.get_status().checkpoint_index) >= last_index) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "no checkpoint covers the entry {last_index:?}");
+            nodes.iter().for_each(|node| node.request_checkpoint());
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
     /// Makes every running node forget the roots of lazy clones, and delete the chunks that only those
     /// need. A read rebuilds such a root unless [`Limits::root_rebuild_commit_count`] is too low.
     pub fn expire_roots(&self) {
+        // The state of a lagging follower or of an older checkpoint can have the trees of a root.
+        self.write_checkpoints();
         // A notice that is on its way would restore its root.
         let nodes = || self.nodes.iter().flatten();
         let deadline = Instant::now() + WAIT_TIMEOUT;
@@ -225,7 +243,8 @@ impl TestCluster {
             let storage = &node.components.storage;
             storage.roots.discard_all();
             storage.save_root_list().expect("cannot save the list of roots");
-            // The first collection may find the store locked by an automatic one.
+            // An automatic collection may hold the lock, and waits for readers before it releases it.
+            let deadline = Instant::now() + WAIT_TIMEOUT;
             while let Err(error) = node.collect_garbage() {
                 assert!(Instant::now() < deadline, "cannot collect garbage: {error}");
                 std::thread::sleep(POLL_INTERVAL);

@@ -296,6 +296,8 @@ fn statement_on_an_expired_root_fails_until_a_sync_which_delivers_all_work() {
     // The log keeps the trees of the first commit, which is a bulk write.
     writer.commit_sql("UPDATE issues SET title = 'first' WHERE id % 10 = 0");
     writer.sync();
+    // A slow run reaches a periodic checkpoint, which has the trees of the clones' root.
+    remote.cluster.write_checkpoints();
     let [idle, bulk, conflicting] =
         ["idle", "bulk", "conflicting"].map(|it| create_lazy_clone(&remote, it));
     bulk.run_sql("UPDATE issues SET view_count = view_count + 1");

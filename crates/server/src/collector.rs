@@ -1,6 +1,7 @@
 //! Schedules the garbage collection of the node's store and lists its roots. No request waits for it.
 
 use std::collections::HashSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,12 +16,17 @@ use crate::state_store::StateStore;
 use crate::storage::Storage;
 use crate::task::{StopSignal, run_blocking};
 
-const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a collection waits for write guards. A checkpoint holds one until it is durable.
+const WRITER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same for an exhaustive collection, whose caller waits.
+const EXHAUSTIVE_WRITER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a collection waits for jobs to close the segments that it has released.
+const READER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest that uploads can postpone a collection.
 const MAX_COLLECTION_DELAY: Duration = Duration::from_secs(3600);
-/// How long requests that read an older state keep the segments that a collection has deleted.
+/// How long after a collection has read the roots a request can still read an older state.
 const SEGMENT_RELEASE_DELAY: Duration = Duration::from_secs(20);
-const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// How long checkpoints and leases keep the trees of a version that the state has released.
 const VERSION_RELEASE_DELAY: Duration = Duration::from_secs(150);
 /// It leaves a quarter of a cloud disk to the log and the checkpoints.
@@ -40,26 +46,23 @@ impl GarbageCollector {
     pub async fn collect_periodically(self: Arc<Self>) {
         let mut idle_time = Instant::now();
         loop {
-            tokio::time::sleep(COLLECTION_INTERVAL).await;
+            tokio::time::sleep(CHECK_INTERVAL).await;
             if !self.storage.leases.has_recent_upload() {
                 idle_time = Instant::now();
             } else if idle_time.elapsed() < MAX_COLLECTION_DELAY {
                 continue;
             }
-            let collect = |collector: &Self| {
-                let is_due = collector.cluster.is_serving()
-                    && collector.storage.get_disk().should_collect_garbage()?;
-                is_due.then(|| collector.collect_garbage(false)).transpose()
+            let is_due = |collector: &Self| {
+                let disk = collector.storage.get_disk();
+                Ok(collector.cluster.is_serving() && disk.should_collect_garbage()?)
             };
-            match run_blocking(&self, collect).await {
-                Ok(None) => {}
-                Ok(Some(_)) => idle_time = Instant::now(),
-                Err(error)
-                    if matches!(
-                        error.get_code(),
-                        ErrorCode::Unavailable | ErrorCode::Cancelled
-                    ) => {}
-                Err(error) => tracing::warn!(%error, "cannot collect garbage"),
+            if report_failure(run_blocking(&self, is_due).await) == Some(true) {
+                idle_time = Instant::now();
+                // The next collection can start while this one waits to close its segments.
+                let collector = Arc::clone(&self);
+                tokio::spawn(async move {
+                    report_failure(run_blocking(&collector, |it| it.collect_garbage(false)).await);
+                });
             }
         }
     }
@@ -80,7 +83,7 @@ impl GarbageCollector {
                 tokio::time::sleep(VERSION_RELEASE_DELAY).await;
                 drop(self.storage.get_disk().request_garbage_collection());
             }
-            tokio::time::sleep(COLLECTION_INTERVAL).await;
+            tokio::time::sleep(CHECK_INTERVAL).await;
         }
     }
 
@@ -90,24 +93,17 @@ impl GarbageCollector {
         let start_time = Instant::now();
         let list_roots = || self.list_live_roots().map_err(ServerError::into_store_error);
         let is_cancelled = || self.stop_signal.is_set();
-        let release_views = || {
-            let deadline = Instant::now() + SEGMENT_RELEASE_DELAY;
-            while !is_exhaustive && !is_cancelled() && Instant::now() < deadline {
-                std::thread::sleep(STOP_CHECK_INTERVAL);
-            }
-            if !is_cancelled() {
-                self.storage.view.release_removed_segments();
-            }
-        };
+        let release_views = |paths: &[PathBuf]| self.storage.view.release_segments(paths);
         let is_lost = |hash: &ChunkHash| self.storage.repairer.damage.is_lost(hash);
         let options = GcOptions {
             is_lost: Some(&is_lost),
             is_cancelled: Some(&is_cancelled),
             extra_roots: Some(&list_roots),
             is_exhaustive,
-            writer_timeout: COLLECTION_INTERVAL,
+            writer_timeout: if is_exhaustive { EXHAUSTIVE_WRITER_TIMEOUT } else { WRITER_TIMEOUT },
             release_views: Some(&release_views),
-            reader_timeout: COLLECTION_INTERVAL,
+            release_delay: if is_exhaustive { Duration::ZERO } else { SEGMENT_RELEASE_DELAY },
+            reader_timeout: READER_TIMEOUT,
             max_bytes_per_second: Some(COLLECTION_BYTES_PER_SECOND),
             ..GcOptions::default()
         };
@@ -145,4 +141,13 @@ impl GarbageCollector {
         roots.extend(*self.storage.checkpoint_root.lock());
         Ok(roots)
     }
+}
+
+fn report_failure<T>(result: Result<T>) -> Option<T> {
+    let report = |error: &ServerError| {
+        if !matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::Cancelled) {
+            tracing::warn!(%error, "cannot collect garbage");
+        }
+    };
+    result.inspect_err(report).ok()
 }

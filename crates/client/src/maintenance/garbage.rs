@@ -18,6 +18,8 @@ use crate::{Error, Result};
 const AUTOMATIC_BYTES_PER_SECOND: u64 = 90 << 20;
 /// How long an automatic collection waits for commands and fetch daemons to close removed segments.
 const AUTOMATIC_READER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long it waits for them before it leaves the remaining copies to a later collection.
+const AUTOMATIC_BLOCKED_COPY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What a garbage collection did, or would do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,6 +61,7 @@ pub(crate) fn collect_due_garbage(
     let options = GcOptions {
         max_bytes_per_second,
         reader_timeout: AUTOMATIC_READER_TIMEOUT,
+        blocked_copy_timeout: Some(AUTOMATIC_BLOCKED_COPY_TIMEOUT),
         ..GcOptions::default()
     };
     let trigger = if is_detached { Trigger::GrowthAfterExit } else { Trigger::Growth };

@@ -1,9 +1,10 @@
 //! The view of the disk store that all threads of a node share.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anabranch_store::{Chunk, ChunkHash, ChunkStore, DiskStore, StoreError};
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 
 /// A [`DiskStore`] whose view can be replaced underneath the trees that read through it.
 #[derive(Clone)]
@@ -26,12 +27,15 @@ impl SharedView {
         self.store.read().clone()
     }
 
-    /// Closes the segments that a collection has removed, which frees their space. States older
-    /// than that collection can no longer be read.
-    pub fn release_removed_segments(&self) {
-        let current = self.get_store().get_current_view();
+    /// Closes the segments at `paths`, which a collection has removed, and so frees their space. States
+    /// older than that collection can no longer be read.
+    pub fn release_segments(&self, paths: &[PathBuf]) {
+        let store = self.store.upgradable_read();
+        let current = store.get_view_without(paths);
+        let mut store = RwLockUpgradableReadGuard::upgrade(store);
+        let previous = std::mem::replace(&mut *store, current);
         // Closing a removed file can take long, so it must not happen under the lock.
-        let previous = std::mem::replace(&mut *self.store.write(), current);
+        drop(store);
         drop(previous);
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::DiskStore;
-use super::index::{IndexKey, Slot};
+use super::index::{IndexKey, MAX_DATA_OFFSET, Slot};
 use super::job::LockedSegment;
 use super::record::{Record, copy_records, sum_lengths};
 use super::segment::{Segment, SegmentName, SegmentState};
@@ -26,6 +26,10 @@ const SEGMENT_LOCK_TIMEOUT: Duration = Duration::from_millis(2);
 
 /// The fewest bytes that repay taking the segment's lock twice.
 const LARGE_PUT_LENGTH: u64 = 128 << 10;
+
+/// A new segment can take at most this fraction of the store's size, or the next number of bytes.
+const MAX_CAPACITY_DIVISOR: u64 = 4;
+const SMALL_STORE_MAX_CAPACITY: u64 = 128 << 20;
 
 /// The write state that all views of one opened store share.
 #[derive(Default)]
@@ -173,7 +177,8 @@ impl DiskStore {
         self.create_segment(job_bytes.max(required_bytes * 2), SegmentState::Sealed)
     }
 
-    /// Creates and locks a segment for about `capacity` bytes of records.
+    /// Creates and locks a segment for about `capacity` bytes of records, or less if that is a large part of
+    /// the store. A collection needs free space for the live records of a whole segment.
     pub(super) fn create_segment(
         &self,
         capacity: u64,
@@ -181,11 +186,10 @@ impl DiskStore {
     ) -> Result<LockedSegment> {
         let file_system = &*self.shared.file_system;
         loop {
-            let sequence = self
-                .view
-                .refresh()?
-                .first()
-                .map_or(0, |newest| newest.name.sequence.saturating_add(1));
+            let segments = self.view.refresh()?;
+            let sequence =
+                segments.first().map_or(0, |newest| newest.name.sequence.saturating_add(1));
+            let capacity = capacity.min(compute_max_capacity(sum_segment_lengths(&segments)?));
             let name = SegmentName::new(sequence, file_system.generate_nonce(), capacity);
             if let Some((segment, lock)) =
                 Segment::create(file_system, &self.view.directory, name, state)?
@@ -274,6 +278,11 @@ impl DiskStore {
         }
         Ok(true)
     }
+}
+
+/// Returns the largest capacity of a new segment in a store of `store_bytes`.
+pub(super) fn compute_max_capacity(store_bytes: u64) -> u64 {
+    (store_bytes / MAX_CAPACITY_DIVISOR).clamp(SMALL_STORE_MAX_CAPACITY, MAX_DATA_OFFSET)
 }
 
 fn has_failed(segment: &Segment) -> bool {

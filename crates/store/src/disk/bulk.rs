@@ -24,12 +24,25 @@ pub struct ExclusiveWriter {
     store: DiskStore,
     is_direct: bool,
     next_capacity: u64,
+    max_capacity: u64,
     writer: Option<SegmentWriter>,
 }
 
 impl ExclusiveWriter {
     pub fn new(store: DiskStore, first_capacity: u64, is_direct: bool) -> Self {
-        Self { store, is_direct, next_capacity: first_capacity, writer: None }
+        Self {
+            store,
+            is_direct,
+            next_capacity: first_capacity,
+            max_capacity: u64::MAX,
+            writer: None,
+        }
+    }
+
+    /// Returns this writer with a limit on the capacity of each segment.
+    pub fn with_max_capacity(mut self, max_capacity: u64) -> Self {
+        self.max_capacity = max_capacity;
+        self
     }
 
     pub fn append(&mut self, mut records: &[Record]) -> Result<()> {
@@ -48,8 +61,9 @@ impl ExclusiveWriter {
     }
 
     fn create_segment_writer(&mut self) -> Result<SegmentWriter> {
-        let (segment, lock) =
-            self.store.create_segment(self.next_capacity, SegmentState::Sealed)?;
+        let (segment, lock) = self
+            .store
+            .create_segment(self.next_capacity.min(self.max_capacity), SegmentState::Sealed)?;
         self.next_capacity = segment.get_capacity() * 8;
         let open = || self.store.shared.file_system.open(&segment.path, OpenMode::Direct);
         let direct_file = self.is_direct.then(open).transpose().with_path("open", &segment.path)?;

@@ -48,9 +48,9 @@ impl IndexKey {
         ((self.bucket_selector * bucket_count as u64) >> 32) as usize
     }
 
-    /// Returns the index in its bucket of the slot at which a probe starts.
-    pub fn get_first_slot(self) -> usize {
-        self.first_slot
+    /// Returns a number that orders keys by their bucket, whatever the number of buckets.
+    pub fn get_bucket_selector(self) -> u64 {
+        self.bucket_selector
     }
 
     /// Calls `visit` with each slot of the key's bucket that matches the key or is damaged, and

@@ -171,6 +171,11 @@ impl DiskStore {
         Self { shared: self.shared.clone(), view: Arc::new(self.view.fork()) }
     }
 
+    /// Like [`DiskStore::get_current_view`], but leaves out only the removed segments at `paths`.
+    pub fn get_view_without(&self, paths: &[PathBuf]) -> Self {
+        Self { shared: self.shared.clone(), view: Arc::new(self.view.fork_without(paths)) }
+    }
+
     /// Returns a separate handle, which keeps no segment open until it is used.
     pub fn reopen(&self) -> Result<Self> {
         Self::open_shared(self.shared.file_system.clone(), self.directory())

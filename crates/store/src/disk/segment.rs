@@ -354,15 +354,6 @@ impl Segment {
         Ok(())
     }
 
-    /// Returns the word at which a probe for `key` starts, or 0 if the index is not mapped. Nothing branches on
-    /// it, so the cache misses of consecutive calls overlap, unlike those of probes.
-    #[inline]
-    pub fn load_first_slot(&self, key: IndexKey) -> u64 {
-        let Some(Some(mapping)) = self.mapping.get() else { return 0 };
-        let first_word = get_first_word(key.get_bucket_index(self.get_bucket_count()));
-        mapping.load_word(first_word + key.get_first_slot())
-    }
-
     /// Counts an access to the index, and returns the mapping once there have been enough.
     fn get_mapping(&self) -> Option<&Mapping> {
         if self.mapping.get().is_none()

@@ -55,6 +55,17 @@ impl View {
         view
     }
 
+    /// Like [`View::fork`], but keeps the removed segments other than those at `paths`.
+    pub fn fork_without(&self, paths: &[PathBuf]) -> Self {
+        // The refresh adds the segments that have received their live records.
+        let view = self.fork();
+        if let Some(segments) = &mut *view.segments.write() {
+            let known = self.segments.read().clone().unwrap_or_default();
+            *segments = known.iter().filter(|it| !paths.contains(&it.path)).cloned().collect();
+        }
+        view
+    }
+
     /// Returns all segments seen so far, removed ones included.
     pub fn get_segments(&self) -> Result<SegmentList> {
         let segments = self.segments.read().clone();

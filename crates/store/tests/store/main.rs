@@ -11,6 +11,7 @@ mod interleavings;
 mod inventory;
 mod jobs;
 mod leases;
+mod peak_size;
 mod processes;
 mod state_file;
 mod support;

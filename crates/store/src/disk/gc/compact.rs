@@ -5,50 +5,88 @@
 //! first, so that the store shrinks during the collection and a full disk regains space. A
 //! segment whose live records do not fit on the disk is kept.
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use super::free::RemovedSegments;
 use super::mark::SegmentMarks;
-use super::{GcOptions, GcReport, READ_WINDOW_BYTES, load_window};
+use super::{
+    GROWTH_DIVISOR, GcOptions, GcReport, READ_WINDOW_BYTES, SMALL_STORE_GROWTH_BYTES, load_window,
+};
 use crate::Result;
 use crate::disk::bulk::{BATCH_BYTES, ExclusiveWriter};
-use crate::disk::segment::{Segment, SegmentName};
+use crate::disk::segment::SegmentName;
 use crate::disk::{DiskStore, PINS_DIRECTORY};
 
 /// A segment with a smaller share of live bytes is rewritten.
 const MIN_LIVE_PERCENT: u64 = 70;
-/// Segments that each hold less than this fraction of the live bytes are merged.
+/// The same while the store would keep more garbage than the disk has spare space.
+const LOW_SPACE_MIN_LIVE_PERCENT: u64 = 90;
+/// A segment is *small* if it holds less than this fraction of the live bytes, within the next two limits.
 const SMALL_SEGMENT_DIVISOR: u64 = 32;
+const MIN_SMALL_SEGMENT_BYTES: u64 = 1 << 20;
+const MAX_SMALL_SEGMENT_BYTES: u64 = 128 << 20;
+/// All small segments but this many are merged, and so is each one below the next fraction of that size.
+const MAX_SMALL_SEGMENT_COUNT: usize = 12;
+const TINY_SEGMENT_DIVISOR: u64 = 4;
+/// Unless the disk has this multiple of a segment's live bytes, of which other writers need their share,
+/// its copy waits for the space of the segments that are already removed.
+const SPACE_FACTOR: u64 = 3;
 /// The index fills at about 60% of its slots, which reserves this much capacity for each record.
 const CAPACITY_PER_RECORD: u64 = 2048;
 /// The copies are flushed in parts of this size, for which another process's sync may have to wait.
 const FLUSH_BYTES: u64 = 1 << 20;
 
-/// Returns the condemned segments that are worth rewriting, in ascending order of live bytes.
+/// Returns the condemned segments that are worth rewriting, in ascending order of their share of live bytes.
+/// The disk has `spare_bytes`.
 pub fn select_victims<'a>(
     marks: &'a [SegmentMarks],
     condemned: &[SegmentName],
     is_exhaustive: bool,
+    mut spare_bytes: u64,
 ) -> Vec<&'a SegmentMarks> {
     let live_bytes: u64 = marks.iter().map(|marks| marks.live_bytes).sum();
+    let small_bytes = (live_bytes / SMALL_SEGMENT_DIVISOR).min(MAX_SMALL_SEGMENT_BYTES);
+    let mut candidates: Vec<_> =
+        marks.iter().filter(|marks| condemned.contains(&marks.segment.name)).collect();
+    candidates.sort_by_key(|marks| (marks.compute_live_percent(), marks.live_bytes));
+    let mut dead_bytes: u64 = candidates.iter().map(|marks| marks.count_dead_bytes()).sum();
     let (mut victims, mut small) = (Vec::new(), Vec::new());
-    for marks in marks.iter().filter(|marks| condemned.contains(&marks.segment.name)) {
-        let data_bytes = marks.total_bytes.saturating_sub(marks.segment.get_data_start());
-        if is_exhaustive
-            || marks.live_bytes * 100 <= data_bytes * MIN_LIVE_PERCENT
-            || marks.is_unreliable
+    for marks in candidates {
+        let min_live_percent =
+            if dead_bytes > spare_bytes { LOW_SPACE_MIN_LIVE_PERCENT } else { MIN_LIVE_PERCENT };
+        if is_exhaustive || marks.compute_live_percent() <= min_live_percent || marks.is_unreliable
         {
             victims.push(marks);
-        } else if marks.live_bytes < (live_bytes / SMALL_SEGMENT_DIVISOR).clamp(1 << 20, 128 << 20)
-        {
+            dead_bytes -= marks.count_dead_bytes();
+            spare_bytes = spare_bytes.saturating_add(marks.count_dead_bytes());
+        } else if marks.live_bytes < small_bytes.max(MIN_SMALL_SEGMENT_BYTES) {
             small.push(marks);
         }
     }
+    // Merging frees no space, and mixes old chunks with young ones that would die together.
+    small.sort_by_key(|marks| marks.live_bytes);
+    let tiny_bytes = (small_bytes / TINY_SEGMENT_DIVISOR).max(MIN_SMALL_SEGMENT_BYTES);
+    let tiny_count = small.partition_point(|marks| marks.live_bytes < tiny_bytes);
+    small.truncate(tiny_count.max(small.len().saturating_sub(MAX_SMALL_SEGMENT_COUNT)));
     if small.len() > 1 || victims.iter().any(|victim| victim.live_count > 0) {
         victims.append(&mut small);
     }
-    victims.sort_by_key(|victim| victim.live_bytes);
     victims
+}
+
+impl SegmentMarks {
+    fn count_data_bytes(&self) -> u64 {
+        self.total_bytes.saturating_sub(self.segment.get_data_start())
+    }
+
+    fn count_dead_bytes(&self) -> u64 {
+        self.count_data_bytes().saturating_sub(self.live_bytes)
+    }
+
+    /// Rounds up, so that only a segment without a live record has 0.
+    fn compute_live_percent(&self) -> u64 {
+        (self.live_bytes * 100).div_ceil(self.count_data_bytes().max(1))
+    }
 }
 
 impl DiskStore {
@@ -59,7 +97,7 @@ impl DiskStore {
         victims: &[&'a SegmentMarks],
         options: &GcOptions<'_>,
         report: &mut GcReport,
-        removed: &mut Vec<Arc<Segment>>,
+        removed: &mut RemovedSegments,
     ) -> Result<Vec<&'a SegmentMarks>> {
         self.sync_references()?;
         self.sync_subdirectory(PINS_DIRECTORY)?;
@@ -72,9 +110,12 @@ impl DiskStore {
         let get_capacity = |victim: &&SegmentMarks| {
             (victim.live_bytes * 9 / 8).max(victim.live_count * CAPACITY_PER_RECORD)
         };
+        // It bounds the copies that wait for readers, and each segment that a later collection must copy.
+        let copy_limit = (report.live_bytes / GROWTH_DIVISOR).max(SMALL_STORE_GROWTH_BYTES);
         // Buffered writes keep recently used chunks in the page cache.
         let writer =
-            ExclusiveWriter::new(self.clone(), victims.iter().map(get_capacity).sum(), false);
+            ExclusiveWriter::new(self.clone(), victims.iter().map(get_capacity).sum(), false)
+                .with_max_capacity(copy_limit);
         let mut copier = Copier {
             writer,
             options,
@@ -84,26 +125,35 @@ impl DiskStore {
         };
         let mut copied = Vec::new();
         // A collection that defers the removal has one batch, which is as large as the disk allows.
-        let available = self.shared.file_system.get_free_bytes(self.directory());
         let batch_bytes =
-            options.deferral_owner.map_or(BATCH_BYTES, |_| available.unwrap_or(u64::MAX) / 2);
+            options.deferral_owner.map_or(BATCH_BYTES, |_| self.get_available_bytes() / 2);
+        let duplicate_limit = options.blocked_copy_timeout.map_or(u64::MAX, |_| copy_limit);
+        let needs_space =
+            |victim: &&SegmentMarks| victim.live_bytes * SPACE_FACTOR > self.get_available_bytes();
         for (index, victim) in victims.iter().enumerate() {
+            let limit = if needs_space(victim) { 0 } else { duplicate_limit };
+            let timeout = options.blocked_copy_timeout.unwrap_or(options.reader_timeout);
+            if victim.live_count > 0
+                && !self.wait_for_freed_segments(removed, limit, timeout, options)?
+                && options.blocked_copy_timeout.is_some()
+            {
+                break;
+            }
             // The margin covers the new index and the error of the estimate.
             let required_bytes = victim.live_bytes + victim.live_bytes / 8;
-            let available = self.shared.file_system.get_free_bytes(self.directory());
-            if required_bytes <= available.unwrap_or(u64::MAX)
-                && copier.copy_live_records(victim)?
-            {
+            if required_bytes <= self.get_available_bytes() && copier.copy_live_records(victim)? {
                 copied.push(*victim);
             }
             let copied_bytes: u64 = copied.iter().map(|victim| victim.live_bytes).sum();
-            let is_last = index + 1 == victims.len();
             if options.deferral_owner.is_some() {
-                if copied_bytes >= batch_bytes.max(1) && !is_last {
+                if copied_bytes >= batch_bytes.max(1) && index + 1 < victims.len() {
                     self.request_garbage_collection()?;
                     break;
                 }
-            } else if copied_bytes == 0 || copied_bytes >= batch_bytes || is_last {
+            } else if copied_bytes == 0
+                || copied_bytes >= batch_bytes
+                || victims.get(index + 1).is_none_or(needs_space)
+            {
                 copier.writer.sync()?;
                 let names: Vec<_> = copied.iter().map(|victim| victim.segment.name).collect();
                 let inventory_lock = self.remove_from_inventory(&names)?;
@@ -111,10 +161,10 @@ impl DiskStore {
                 for victim in copied.drain(..) {
                     self.remove_file(&victim.segment.path)?;
                     report.removed_bytes += victim.total_bytes;
-                    removed.push(victim.segment.clone());
+                    removed.push(victim.segment.clone(), victim.live_bytes);
                 }
                 drop(inventory_lock);
-                self.free_segments(removed, Duration::ZERO, options)?;
+                self.free_unused_segments(removed, options)?;
             }
         }
         if !copied.is_empty() {

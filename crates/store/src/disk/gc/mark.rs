@@ -3,12 +3,16 @@
 //! A chunk that matches a single slot, and has no references according to it, is marked without
 //! being read. If the match is a false positive, the chunk is absent and some garbage survives.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use super::{GcOptions, READ_WINDOW_BYTES, load_window};
 use crate::disk::index::{IndexKey, SLOTS_PER_BUCKET, Slot};
 use crate::disk::segment::{Candidate, Segment, SegmentName, SegmentState};
 use crate::{ChunkHash, Result};
+
+/// The number of chunks that are looked up together.
+const BATCH_LENGTH: usize = 1 << 17;
 
 /// The marked slots of one segment.
 pub struct SegmentMarks {
@@ -53,7 +57,7 @@ impl SegmentMarks {
     }
 }
 
-/// Traces the chunks of `segments` depth-first from `roots`.
+/// Traces the chunks of `segments` from `roots`.
 pub fn mark_reachable(
     segments: &[Arc<Segment>],
     condemned: &[SegmentName],
@@ -86,44 +90,103 @@ pub fn mark_reachable(
         ));
     }
     order.sort_unstable();
-    let mut pending = roots;
-    let (mut candidates, mut matches) = (Vec::new(), Vec::new());
-    while let Some(hash) = pending.pop() {
-        let key = IndexKey::new(&hash);
-        std::hint::black_box(segments.iter().fold(0, |sum, it| sum ^ it.load_first_slot(key)));
-        matches.clear();
-        for &(_, _, index) in &order {
-            segments[index].find_candidates(key, &mut candidates)?;
-            matches.extend(candidates.drain(..).map(|candidate| (index, candidate)));
-        }
-        if let [(index, only)] = &matches[..]
-            && only.slot.is_intact()
-            && (!only.slot.has_references() || marks[*index].is_marked(only))
-        {
-            marks[*index].mark(only);
-            continue;
-        }
+    let order: Vec<_> = order.into_iter().map(|(_, _, index)| index).collect();
+    let (mut pending, mut unread) = (roots, Vec::new());
+    while !pending.is_empty() || !unread.is_empty() {
         options.check_cancellation()?;
-        let mut damage = None;
-        for (index, candidate) in &matches {
-            match segments[*index].read_matching_record(candidate.slot, &hash) {
-                Ok(Some(record)) => {
-                    if marks[*index].mark(candidate) && record.has_references() {
-                        pending.extend(record.into_chunk()?.references());
-                    }
-                    damage = None;
-                    break;
-                }
-                Ok(None) => {}
-                Err(error) => damage = Some(error),
-            }
-        }
-        if let Some(error) = damage
-            && !options.is_lost.is_some_and(|is_lost| is_lost(&hash))
+        probe_batch(&mut marks, &order, &mut pending, &mut unread)?;
+        while pending.len() < BATCH_LENGTH
+            && let Some(chunk) = unread.pop()
         {
-            let good_copy = options.lower_layer.and_then(|lower| lower.get_chunk(&hash).ok());
-            pending.extend(good_copy.ok_or(error)?.references());
+            read_and_mark(&mut marks, &chunk, &mut pending, options)?;
         }
     }
     Ok(marks)
+}
+
+/// A chunk that its slots alone do not identify, or whose references are unknown.
+struct UnreadChunk {
+    hash: ChunkHash,
+    /// Each has the index of its segment. The preferred copy is first.
+    matches: Vec<(usize, Candidate)>,
+}
+
+/// Marks the only match of a chunk, and returns true, if that needs no read.
+fn try_mark_unread(marks: &mut [SegmentMarks], matches: &[(usize, Candidate)]) -> bool {
+    let [(index, only)] = matches else { return false };
+    let is_complete =
+        only.slot.is_intact() && (!only.slot.has_references() || marks[*index].is_marked(only));
+    if is_complete {
+        marks[*index].mark(only);
+    }
+    is_complete
+}
+
+/// Looks up and removes all of `hashes`. Each chunk is marked, or added to `unread`.
+fn probe_batch(
+    marks: &mut [SegmentMarks],
+    segment_order: &[usize],
+    hashes: &mut Vec<ChunkHash>,
+    unread: &mut Vec<UnreadChunk>,
+) -> Result<()> {
+    // In this order, the probes pass through each index once from its start to its end.
+    hashes.sort_unstable_by_key(|hash| (IndexKey::new(hash).get_bucket_selector(), *hash));
+    hashes.dedup();
+    let keys: Vec<_> = hashes.iter().map(IndexKey::new).collect();
+    let (mut candidates, mut all_matches) = (Vec::new(), Vec::with_capacity(keys.len()));
+    for &segment_index in segment_order {
+        for (hash_index, key) in keys.iter().enumerate() {
+            marks[segment_index].segment.find_candidates(*key, &mut candidates)?;
+            all_matches.extend(candidates.drain(..).map(|it| (hash_index, (segment_index, it))));
+        }
+    }
+    // The sort is stable, so it keeps the order of the segments.
+    all_matches.sort_by_key(|(hash_index, _)| *hash_index);
+    let (start, mut matches) = (unread.len(), Vec::new());
+    for group in all_matches.chunk_by(|left, right| left.0 == right.0) {
+        matches.clear();
+        matches.extend(group.iter().map(|(_, found)| *found));
+        if !try_mark_unread(marks, &matches) {
+            unread.push(UnreadChunk { hash: hashes[group[0].0], matches: matches.clone() });
+        }
+    }
+    // They are read from the end of the list, and so in the order of each file.
+    unread[start..].sort_unstable_by_key(|chunk| {
+        Reverse((chunk.matches[0].0, chunk.matches[0].1.slot.get_data_offset()))
+    });
+    hashes.clear();
+    Ok(())
+}
+
+/// Marks the first intact copy of `chunk`, and adds its references to `pending` if it was unmarked.
+fn read_and_mark(
+    marks: &mut [SegmentMarks],
+    UnreadChunk { hash, matches }: &UnreadChunk,
+    pending: &mut Vec<ChunkHash>,
+    options: &GcOptions<'_>,
+) -> Result<()> {
+    if try_mark_unread(marks, matches) {
+        return Ok(());
+    }
+    options.check_cancellation()?;
+    let mut damage = None;
+    for (index, candidate) in matches {
+        match marks[*index].segment.read_matching_record(candidate.slot, hash) {
+            Ok(Some(record)) => {
+                if marks[*index].mark(candidate) && record.has_references() {
+                    pending.extend(record.into_chunk()?.references());
+                }
+                return Ok(());
+            }
+            Ok(None) => {}
+            Err(error) => damage = Some(error),
+        }
+    }
+    if let Some(error) = damage
+        && !options.is_lost.is_some_and(|is_lost| is_lost(hash))
+    {
+        let good_copy = options.lower_layer.and_then(|lower| lower.get_chunk(hash).ok());
+        pending.extend(good_copy.ok_or(error)?.references());
+    }
+    Ok(())
 }

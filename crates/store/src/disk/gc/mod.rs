@@ -16,9 +16,11 @@ mod free;
 mod mark;
 mod roots;
 
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use self::free::RemovedSegments;
+use super::append::compute_max_capacity;
 use super::control::{COLLECTOR_LOCK, Threshold};
 use super::lease::{DEFAULT_LEASE_TIMEOUT, LeaseCollector};
 use super::segment::{Segment, SegmentState};
@@ -30,6 +32,10 @@ use crate::{
 
 /// The growth below which no collection is due, however small the store is.
 const MIN_GARBAGE_BYTES: u64 = 4 << 20;
+/// A collection is due once the store has grown by this fraction, which bounds its peak size.
+const GROWTH_DIVISOR: u64 = 8;
+/// A smaller store may instead grow by half of its live size, up to this many bytes.
+const SMALL_STORE_GROWTH_BYTES: u64 = 128 << 20;
 /// The number of new segments that makes a collection due, since each costs lookups a probe.
 const MAX_NEW_SEGMENTS: u64 = 32;
 /// A large store may instead gain a segment for each of this many bytes, since marking it takes minutes.
@@ -41,7 +47,7 @@ const LIVE_WRITE_LOCK: &str = "live-write";
 /// The size of the collector's sequential reads. The kernel's readahead would queue megabytes, for
 /// which the reads and syncs of other processes would wait.
 const READ_WINDOW_BYTES: u64 = 256 << 10;
-/// A collection is due early once the growth exceeds this fraction of the free disk space.
+/// A collection is due early once the growth exceeds this fraction of the spare disk space.
 const AVAILABLE_SPACE_DIVISOR: u64 = 3;
 /// Even on a full disk, a store must grow by this fraction between two collections.
 const MIN_GROWTH_DIVISOR: u64 = 64;
@@ -73,11 +79,18 @@ pub struct GcOptions<'a> {
     /// Leaves the removal of segments to [`DiskStore::remove_deferred_segments`] by a writer of this state file.
     /// Until then, a program that copies or restores the directory finds every chunk.
     pub deferral_owner: Option<&'a StateFile>,
-    /// Is called after segments have been removed, so that the caller can drop its views of them.
-    pub release_views: Option<&'a (dyn Fn() + Sync)>,
+    /// Receives the paths of removed segments, so that the caller can close them with
+    /// [`DiskStore::get_view_without`]. It can be called several times.
+    pub release_views: Option<&'a (dyn Fn(&[PathBuf]) + Sync)>,
+    /// The least time from the scan of the roots to a call of `release_views`, during which the caller's
+    /// readers can finish with older roots. The next collection need not wait for it.
+    pub release_delay: Duration,
     /// How long to wait for other views to close the removed segments, so that none of them has to
     /// free their space.
     pub reader_timeout: Duration,
+    /// Stops the copying while readers keep open the originals of an eighth of the store, and ends the
+    /// collection if they still do after this time. With `None`, only the free space limits the copies.
+    pub blocked_copy_timeout: Option<Duration>,
     /// Limits the rate of copying and freeing, to leave disk bandwidth to other processes. The
     /// collection then also runs with [`BulkPriority::Low`].
     pub max_bytes_per_second: Option<u64>,
@@ -98,7 +111,9 @@ impl Default for GcOptions<'_> {
             collector_timeout: Duration::ZERO,
             deferral_owner: None,
             release_views: None,
+            release_delay: Duration::ZERO,
             reader_timeout: Duration::ZERO,
+            blocked_copy_timeout: None,
             max_bytes_per_second: None,
             is_cancelled: None,
         }
@@ -158,6 +173,12 @@ struct RemainingBytes {
     kept_bytes: u64,
 }
 
+/// Returns the size at which a collection is due for a store with `live_bytes` and no garbage.
+fn compute_size_limit(live_bytes: u64) -> u64 {
+    let growth = (live_bytes / 2).min(SMALL_STORE_GROWTH_BYTES).max(live_bytes / GROWTH_DIVISOR);
+    live_bytes.saturating_add(growth)
+}
+
 impl DiskStore {
     /// Returns whether the store has grown enough since the last collection, relative to its live
     /// size or to the free disk space, and no collection is running. It reads no chunk and no index.
@@ -183,16 +204,23 @@ impl DiskStore {
 
     fn exceeds_threshold(&self, usage: Usage, threshold: Threshold) -> bool {
         let growth = usage.total_bytes.saturating_sub(threshold.base_byte_count);
-        let is_short_of_space = || {
-            let available = self.shared.file_system.get_free_bytes(self.directory());
-            available.is_some_and(|byte_count| growth > byte_count / AVAILABLE_SPACE_DIVISOR)
-        };
         let max_new_segments =
             MAX_NEW_SEGMENTS.max(threshold.base_byte_count / BYTES_PER_NEW_SEGMENT);
         usage.total_bytes > threshold.byte_count.saturating_add(MIN_GARBAGE_BYTES)
             || usage.segment_count as u64 > threshold.segment_count.saturating_add(max_new_segments)
             || growth > MIN_GARBAGE_BYTES.max(usage.total_bytes / MIN_GROWTH_DIVISOR)
-                && is_short_of_space()
+                && growth > self.get_spare_bytes(usage.total_bytes) / AVAILABLE_SPACE_DIVISOR
+    }
+
+    /// Returns the free disk space beyond that for the copy of one segment of a store of `store_bytes`.
+    fn get_spare_bytes(&self, store_bytes: u64) -> u64 {
+        let segment_bytes = compute_max_capacity(store_bytes).min(store_bytes);
+        self.get_available_bytes().saturating_sub(segment_bytes)
+    }
+
+    /// Returns the free disk space, or `u64::MAX` if it is unknown.
+    fn get_available_bytes(&self) -> u64 {
+        self.shared.file_system.get_free_bytes(self.directory()).unwrap_or(u64::MAX)
     }
 
     /// Calls `write`, whose chunks stay reachable and replace none. No collection is due meanwhile,
@@ -213,10 +241,13 @@ impl DiskStore {
     /// Counts the `added` segments as if the last collection had found them live.
     pub(super) fn raise_threshold(&self, added: Usage) -> Result<()> {
         let (old, growth) = (self.shared.control.read_threshold()?, added.total_bytes);
+        let base_byte_count = old.base_byte_count.saturating_add(growth);
+        let increase =
+            compute_size_limit(base_byte_count) - compute_size_limit(old.base_byte_count);
         self.shared.control.write_threshold(Threshold {
-            byte_count: old.byte_count.saturating_add(growth + growth / 2),
+            byte_count: old.byte_count.saturating_add(increase),
             segment_count: old.segment_count.saturating_add(added.segment_count as u64),
-            base_byte_count: old.base_byte_count.saturating_add(growth),
+            base_byte_count,
         })
     }
 
@@ -254,11 +285,11 @@ impl DiskStore {
 
     fn collect_on_current_thread(&self, options: &GcOptions<'_>) -> Result<GcReport> {
         // A view of its own, so that the caller's does not keep removed segments open.
-        let (store, mut removed) = (self.reopen()?, Vec::new());
+        let (store, mut removed) = (self.reopen()?, RemovedSegments::new());
         if options.dry_run {
             return Ok(store.run_collection(options, &mut removed)?.0);
         }
-        let _collector_lock = store.lock_collector(options.collector_timeout)?;
+        let collector_lock = store.lock_collector(options.collector_timeout)?;
         // If this attempt fails or is killed, the next is due only after further growth.
         let threshold = store.postpone_collection(None)?;
         let result = store.run_collection(options, &mut removed).and_then(|(report, remaining)| {
@@ -269,17 +300,15 @@ impl DiskStore {
             Ok(report)
         });
         // A collection that has failed on a full disk must also free what it has removed.
-        if !removed.is_empty() {
-            options.release_views.inspect(|release_views| release_views());
-            store.free_segments(&mut removed, options.reader_timeout, options)?;
-        }
+        let _collector_lock = options.release_delay.is_zero().then_some(collector_lock);
+        store.wait_for_freed_segments(&mut removed, 0, options.reader_timeout, options)?;
         result
     }
 
     fn run_collection(
         &self,
         options: &GcOptions<'_>,
-        removed: &mut Vec<Arc<Segment>>,
+        removed: &mut RemovedSegments,
     ) -> Result<(GcReport, Option<RemainingBytes>)> {
         let mut report =
             GcReport { bytes_before: self.get_usage()?.total_bytes, ..GcReport::default() };
@@ -301,13 +330,16 @@ impl DiskStore {
         let mut roots = self.scan_roots(&leases, options)?;
         let owner = options.deferral_owner.filter(|_| !options.dry_run);
         let nonce = owner.map(|owner| self.tag_state(owner, &mut roots.hashes)).transpose()?;
+        removed.release_time = Instant::now() + options.release_delay;
         condemned.retain(|name| name.sequence >= roots.end_sequence);
         let segments = self.view.refresh()?;
         let marks = mark::mark_reachable(&segments, &condemned, roots.hashes, options)?;
         drop(segments);
         report.live_bytes = marks.iter().map(|marks| marks.live_bytes).sum();
         report.live_chunk_count = marks.iter().map(|marks| marks.live_count).sum();
-        let victims = compact::select_victims(&marks, &condemned, options.is_exhaustive);
+        let spare_bytes = self.get_spare_bytes(report.bytes_before);
+        let victims =
+            compact::select_victims(&marks, &condemned, options.is_exhaustive, spare_bytes);
         if options.dry_run {
             report.copied_bytes = victims.iter().map(|victim| victim.live_bytes).sum();
             report.removed_bytes = victims.iter().map(|victim| victim.total_bytes).sum();
@@ -348,7 +380,8 @@ impl DiskStore {
         let (live_bytes, kept_bytes) = remaining
             .map_or((0, total_bytes), |it| (it.live_bytes, total_bytes.min(it.kept_bytes)));
         let threshold = Threshold {
-            byte_count: (live_bytes + live_bytes / 2).max(kept_bytes + kept_bytes / 8),
+            byte_count: compute_size_limit(live_bytes)
+                .max(kept_bytes + kept_bytes / GROWTH_DIVISOR),
             segment_count: segment_count as u64,
             base_byte_count: total_bytes,
         };

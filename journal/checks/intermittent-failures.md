@@ -45,3 +45,22 @@ risen, and fails after five. Its seed is fixed, so a mutation that always depose
 
 In `follower_catches_up_from_a_leader_with_corrupt_or_missing_chunks`, the follower had the whole head, but the damaged leader had repaired no chunk. That did
 not repeat in 313 runs, and its cause is not known. Trying another cluster if the damaged node served its head without a repair was judged weaker, so the test is unchanged.
+
+## A search on a machine with a load average of 100 to 400
+
+Eight checkouts built and tested on 32 cores meanwhile. No limit, seed or workload was changed.
+
+| Test | Result |
+|---|---|
+| The 2,275 untimed Rust tests, once | All passed |
+| The untimed scripts, once | One lost its node to [a signal of another run](../bugs/fixed/script-runner-signals-reused-process-id.md). `merge/branch_merge_memory_grows_with_commit_count` exceeded 300 s near the peak of the load. Eight others lacked the current Python package or the examples |
+| The host fault run, 11 seeds of each of CI's two configurations | No violation |
+| `follower_catches_up_from_a_leader_with_corrupt_or_missing_chunks`, 180 runs | All passed |
+| `mutated_requests_neither_stop_nor_damage_any_node`, 20 runs | All passed |
+| `fleet faults --rotate`, seeds 3 and 4, which had timed out at a load of 200 | Both passed at about 370 |
+
+The one run in which the damaged leader repaired nothing is still unexplained. The guess was that a checkpoint during the collection leaves a second copy of the rows, which
+needs no repair. Forcing a checkpoint before or during the collection refuted that: in 24 runs the leader always repaired at least 16 chunks, as it usually does. A second collection just before the damage
+made the cluster unable to serve in 8 of 12 runs, probably because the removed segment then has the newest checkpoint, which supports the second row of the first table.
+
+The scripts and `fleet` still use the disk. A tmpfs would make them independent of a stalled disk, but it changes the timing of their faults and never reuses an inode number, so they stay there.

@@ -23,4 +23,4 @@ No test, assertion or step was dropped. Seven changes were less strict, and all 
 | `.ci/run` built the installation from Git at optimization level 1 without LTO | It uses the release profile | |
 
 CI runs the defaults, and in a second step the former mix of five skipping, one private and four shared agents with `--totals-version 5`.
-Six seeds of each passed at a load average of 120 to 400 on 32 cores. The checker detects all 41 corruptions.
+Eleven seeds of each passed at a load average of 100 to 400 on 32 cores, and the injected wrong delta was caught in three of three runs. The checker detects all 41 corruptions.

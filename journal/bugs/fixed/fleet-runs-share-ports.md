@@ -15,6 +15,7 @@ A node could not listen, because a node of another run had its port.
 ## Fix
 
 Each cluster binds the UDP port of the same number for as long as it exists. That excludes other processes and other users, needs no file, and ends with the process.
+The scripts could not take that lock, so [a file lock](host-fault-run-shares-ports-with-fleet.md) has since replaced it.
 
 ## Attempts that failed
 

@@ -114,6 +114,7 @@ impl Components {
             builds: builds.clone(),
         };
         let checkpointer = Checkpointer {
+            last_objects: Default::default(),
             cluster: cluster.clone(),
             storage: storage.clone(),
             states: states.clone(),

@@ -23,7 +23,7 @@ None.
 
 ## Cost
 
-The database record is at version 3. A checkpoint still encodes every branch, and the node of the script needs 2.7 GiB.
+The database record is at version 3. A checkpoint [no longer encodes every branch](checkpoint-encodes-idle-branches.md). The node of the script needed 2.7 GiB.
 One branch with about 1.4 million trees would still exceed the limit.
 
 ## Tests

@@ -6,8 +6,9 @@ use std::time::Instant;
 use anabranch_base::Record;
 use anabranch_consensus::{ApplicationError, CheckpointWriter};
 use anabranch_protocol::TokenHash;
-use anabranch_store::WriteGuard;
+use anabranch_store::{ChunkHash, WriteGuard};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rayon::ThreadPool;
 
 use super::startup::repair_lost_files;
@@ -15,7 +16,7 @@ use crate::builds::Builds;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
 use crate::metrics::Metrics;
-use crate::state::{FlushedIndexes, Manifest, State};
+use crate::state::{FlushedIndexes, LogObjects, Manifest, State};
 use crate::state_store::StateStore;
 use crate::storage::Storage;
 use crate::task::StopSignal;
@@ -29,6 +30,8 @@ pub(crate) struct Checkpointer {
     pub threads: ThreadPool,
     pub initial_token_hash: TokenHash,
     pub stop_signal: StopSignal,
+    /// The root of the last checkpoint that this process has written, and the objects of its logs.
+    pub last_objects: Mutex<Option<(ChunkHash, LogObjects)>>,
 }
 
 impl Checkpointer {
@@ -42,7 +45,11 @@ impl Checkpointer {
 
     fn write_checkpoint(&self, state: &State, _guard: WriteGuard) -> Result<Bytes> {
         let start_time = Instant::now();
-        let mut flushed = FlushedIndexes::new();
+        // Only `checkpoint_root` keeps those objects from being collected.
+        let retained_root = *self.storage.checkpoint_root.lock();
+        let last = self.last_objects.lock().take().filter(|(root, _)| Some(*root) == retained_root);
+        let mut flushed =
+            FlushedIndexes::from_previous_objects(last.map(|it| it.1).unwrap_or_default());
         let persist = || state.persist(self.storage.get_nodes(), &mut flushed);
         let manifest = self.threads.install(persist)?;
         // No checkpoint names the leader's staged runs, but their memory grows with every push too.
@@ -53,6 +60,7 @@ impl Checkpointer {
         self.states.amend_states(&|state| state.adopt_flushed(self.storage.get_nodes(), &flushed));
         if self.states.get_successor(state).is_ok() {
             *self.storage.checkpoint_root.lock() = Some(manifest.root);
+            *self.last_objects.lock() = Some((manifest.root, flushed.into_objects()));
         }
         if self.cluster.is_serving() {
             self.builds.remove_finished_files(state);

@@ -1,7 +1,7 @@
 //! The stored form of the state: one object that refers to the object of each database.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use anabranch_base::{DecodeError, Record, decode};
 use anabranch_history::StoredWriteIndex;
@@ -26,7 +26,28 @@ impl Record for Manifest {
 }
 
 /// The write indexes that a checkpoint has turned into trees.
-pub(crate) type FlushedIndexes = HashMap<BranchLogId, StoredWriteIndex>;
+#[derive(Default)]
+pub(crate) struct FlushedIndexes {
+    pub(super) indexes: HashMap<BranchLogId, StoredWriteIndex>,
+    /// The object of each log in this checkpoint.
+    pub(super) objects: LogObjects,
+    /// The objects of the previous checkpoint, which this one reuses for the logs that have not changed.
+    pub(super) previous_objects: LogObjects,
+}
+
+/// The object that a checkpoint has for each log. An edit of a log gives it another address.
+pub(crate) type LogObjects = HashMap<BranchLogId, (Weak<BranchLog>, ChunkHash)>;
+
+impl FlushedIndexes {
+    /// The caller must keep `previous_objects` from being collected.
+    pub fn from_previous_objects(previous_objects: LogObjects) -> Self {
+        Self { previous_objects, ..Self::default() }
+    }
+
+    pub fn into_objects(self) -> LogObjects {
+        self.objects
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct StoredState {
@@ -101,7 +122,7 @@ impl State {
             self.databases.values_mut().filter(|it| it.branches.values().any(is_changed))
         {
             for log in Arc::make_mut(database).branches.values_mut().filter(|it| is_changed(it)) {
-                let Some(index) = flushed.get(&log.id) else { continue };
+                let Some(index) = flushed.indexes.get(&log.id) else { continue };
                 let log = Arc::make_mut(log);
                 log.index.adopt_flushed(index);
                 log.has_rebuilt_index = false;

@@ -28,7 +28,7 @@ use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::changes::{ChangeLog, ChangeOutcome, ChangeRecord, Subject};
-pub(crate) use self::checkpoint::{FlushedIndexes, Manifest};
+pub(crate) use self::checkpoint::{FlushedIndexes, LogObjects, Manifest};
 pub(crate) use self::clones::{CloneRegistry, LastSeenUpdate};
 pub(crate) use self::command::{Command, EncodedEntries, Proposal};
 pub(crate) use self::requests::{RequestProgress, RequestRecord, RequestTable};

@@ -192,17 +192,34 @@ fn list_branch_objects(database: &StoredDatabase) -> Vec<ChunkHash> {
     database.branches.values().copied().collect()
 }
 
+impl BranchLog {
+    fn persist(&self, nodes: &NodeStore, flushed: &mut FlushedIndexes) -> Result<ChunkHash> {
+        let index = self.index.flush(nodes)?;
+        flushed.indexes.insert(self.id, index.clone());
+        let (branch, resumption_indexes) = (self.branch.clone(), self.resumption_indexes.clone());
+        let (id, requests) = (self.branch_id, self.requests.clone());
+        let stored = StoredBranch { branch, index, resumption_indexes, id, requests };
+        Ok(nodes.put_object(&stored, &[])?)
+    }
+}
+
 impl Database {
     /// Writes the database without a sync, and returns the hash of its object.
     pub fn persist(&self, nodes: &NodeStore, flushed: &mut FlushedIndexes) -> Result<ChunkHash> {
         let mut branches = BTreeMap::new();
         for (name, log) in &self.branches {
-            let index = log.index.flush(nodes)?;
-            flushed.insert(log.id, index.clone());
-            let (branch, resumption_indexes) = (log.branch.clone(), log.resumption_indexes.clone());
-            let (id, requests) = (log.branch_id, log.requests.clone());
-            let stored = StoredBranch { branch, index, resumption_indexes, id, requests };
-            branches.insert(name.clone(), nodes.put_object(&stored, &[])?);
+            let address = Arc::downgrade(log);
+            let object = match flushed.previous_objects.remove(&log.id) {
+                Some((previous, object))
+                    if previous.ptr_eq(&address)
+                        && nodes.get_chunk_store().contains_chunk(&object)? =>
+                {
+                    object
+                }
+                _ => log.persist(nodes, flushed)?,
+            };
+            flushed.objects.insert(log.id, (address, object));
+            branches.insert(name.clone(), object);
         }
         let (id, is_frozen, clones) = (self.id, self.is_frozen, self.clones.clone());
         let stored = StoredDatabase { id, is_frozen, branches, clones };
@@ -217,5 +234,38 @@ impl Database {
     /// chunk refers to everything that it names.
     pub fn load_backup(nodes: &NodeStore, root: &ChunkHash, max_size: usize) -> Result<Self> {
         ObjectReader { nodes, remaining_size: Some(max_size) }.read_database(root)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_store::MemoryStore;
+
+    use super::*;
+
+    #[test]
+    fn checkpoint_encodes_only_the_branches_that_have_changed_or_lost_their_object() {
+        let create_nodes = || NodeStore::new(Arc::new(MemoryStore::default()));
+        let create_log = |index| BranchLog {
+            resumption_indexes: vec![index],
+            ..BranchLog::new(Branch::default(), StoredWriteIndex::default())
+        };
+        let branches =
+            (0..10).map(|index| (index.to_string(), Arc::new(create_log(index)))).collect();
+        let (id, clones) = Default::default();
+        let mut database = Database { id, is_frozen: false, branches, clones };
+        let (nodes, mut flushed) = (create_nodes(), FlushedIndexes::default());
+        let mut count_encoded = |database: &Database, nodes: &NodeStore| {
+            let objects = std::mem::take(&mut flushed).into_objects();
+            flushed = FlushedIndexes::from_previous_objects(objects);
+            let root = database.persist(nodes, &mut flushed).unwrap();
+            assert_eq!(root, database.persist(&create_nodes(), &mut Default::default()).unwrap());
+            flushed.indexes.len()
+        };
+        assert_eq!(count_encoded(&database, &nodes), 10);
+        assert_eq!(count_encoded(&database, &nodes), 0);
+        Arc::make_mut(database.branches.get_mut("3").unwrap()).resumption_indexes.push(1);
+        assert_eq!(count_encoded(&database, &nodes), 1);
+        assert_eq!(count_encoded(&database, &create_nodes()), 10);
     }
 }

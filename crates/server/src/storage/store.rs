@@ -155,7 +155,7 @@ impl Storage {
     /// Writes the data that `state` holds only in memory, without a sync, so that it can be freed.
     /// A failure is transient, because this reads only write indexes, which are rebuilt if damaged.
     pub fn spill_state(&self, state: &mut State) -> Result<()> {
-        let mut flushed = FlushedIndexes::new();
+        let mut flushed = FlushedIndexes::default();
         let result = state.persist(self.get_nodes(), &mut flushed);
         result.map_err(|error| ServerError::create_unavailable(error.to_string()))?;
         state.adopt_flushed(self.get_nodes(), &flushed);

@@ -104,5 +104,5 @@ partitions, and how much of the earlier growth was the load of that machine. The
 The tables also grow during a push, so a batch rewrites more of their leaves, up to one for each written row and index.
 That part was not measured apart.
 
-A clone needs about 8 kB for each commit of one merge. After a late commit, lookups at older versions do not skip copies, so
+A clone needs about 8 kB for each commit of a merge that is not [made in batches](merging-in-batches.md). After a late commit, lookups at older versions do not skip copies, so
 a repeated merge on a clone reads the earlier copies again.

@@ -48,4 +48,4 @@ entry is indexed without its schema.
 A merge of 16,000 one-row commits had a heap of 63 MB. A third of it was one buffer of 1,280 bytes for each commit's records, and eight
 commits now share one. The rest is the decoded commits, their placements and their records. Peak memory fell from 109 to 94 MB, and its ratio to that for 4,000 commits
 from 2.4 to 2.2, against a limit of 2. A merge is one entry, so a bound needs
-a merge in several entries, whose conflicts a later one can end.
+[a merge in several entries](merging-in-batches.md), whose conflicts a later one can end.

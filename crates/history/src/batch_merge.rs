@@ -10,17 +10,23 @@ use crate::{
     Result, Timeline, WriteIndex,
 };
 
-/// The records and the tree nodes of the batches are written once they have this size.
-const MAX_UNWRITTEN_SIZE: usize = 16 << 20;
+/// The tree nodes of the batches are written once they have this size.
+const MAX_UNWRITTEN_SIZE: u64 = 1 << 20;
+/// The same for their records, which each later batch searches at random.
+const MAX_UNFLUSHED_SIZE: usize = 16 << 20;
+/// The cache of the nodes that the batches read and write, few of which a later batch needs.
+const CACHE_SIZE: usize = 32 << 20;
 
 /// A branch with the batches so far.
 pub struct BatchMerge<'a> {
-    history: &'a History,
+    history: History,
     branch: Branch,
     timeline: BatchTimeline<'a>,
 }
 
 struct BatchTimeline<'a> {
+    /// Has the cache that outlasts the merge, because each batch reads the index again.
+    nodes: &'a NodeStore,
     start: &'a Branch,
     start_timeline: &'a LogTimeline,
     /// The records of the entries after `start`.
@@ -36,24 +42,26 @@ impl Timeline for BatchTimeline<'_> {
         visit: RecordVisitor,
     ) -> Result<()> {
         self.start_timeline.scan(nodes, self.start, lookup, visit)?;
-        self.index.scan(nodes, branch, lookup, visit)
+        self.index.scan(self.nodes, branch, lookup, visit)
     }
 }
 
 impl<'a> BatchMerge<'a> {
     /// Starts at `start`, which `start_timeline` describes.
     pub fn new(history: &'a History, start: &'a Branch, start_timeline: &'a LogTimeline) -> Self {
-        let timeline = BatchTimeline { start, start_timeline, index: WriteIndex::default() };
+        let nodes = history.get_nodes();
+        let timeline = BatchTimeline { nodes, start, start_timeline, index: WriteIndex::default() };
+        let history = history.with_nodes(&nodes.with_separate_cache(CACHE_SIZE));
         Self { history, branch: start.clone(), timeline }
     }
 
     /// Merges the next batch. If that has conflicts, nothing changes.
     pub fn merge_batch(&mut self, request: MergeRequest) -> Result<BatchResult> {
         let nodes = self.history.get_nodes();
-        self.branch.spill_trees_above(nodes, MAX_UNWRITTEN_SIZE as u64)?;
+        self.branch.spill_trees_above(nodes, MAX_UNWRITTEN_SIZE)?;
         let index = &mut self.timeline.index;
-        if index.get_unflushed_size() > MAX_UNWRITTEN_SIZE {
-            *index = index.flush_to_store(nodes)?.into();
+        if index.get_unflushed_size() > MAX_UNFLUSHED_SIZE {
+            *index = index.flush_to_store(&nodes.with_write_through())?.into();
         }
         Ok(match self.history.merge(&self.branch, &self.timeline, request)? {
             MergeOutcome::Merged(merged) => {

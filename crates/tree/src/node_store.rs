@@ -64,6 +64,12 @@ struct Caches {
     deltas: Cache<StoredChunk, 1>,
 }
 
+impl Caches {
+    fn new(size: usize) -> Arc<Self> {
+        Arc::new(Self { nodes: Cache::new(size), deltas: Cache::new(size / 4) })
+    }
+}
+
 /// A chunk store with a bounded cache of decoded nodes. Clones share both.
 #[derive(Clone)]
 pub struct NodeStore {
@@ -88,8 +94,12 @@ impl NodeStore {
     /// Returns a node store whose cache grows on demand to `cache_size` bytes of nodes, and a
     /// quarter as much of deltas.
     pub fn with_cache_size(chunks: Arc<dyn ChunkStore>, cache_size: usize) -> Self {
-        let caches = Caches { nodes: Cache::new(cache_size), deltas: Cache::new(cache_size / 4) };
-        Self::from_parts(chunks, Arc::new(caches))
+        Self::from_parts(chunks, Caches::new(cache_size))
+    }
+
+    /// Returns a handle with an empty cache of `cache_size` bytes, for work that reads and writes many nodes once.
+    pub fn with_separate_cache(&self, cache_size: usize) -> Self {
+        Self { cache: Caches::new(cache_size), ..self.clone() }
     }
 
     /// Returns a node store over `chunks` that shares this one's cache, fetcher and budget.

@@ -25,8 +25,16 @@ pub(crate) struct PendingCommit {
 }
 
 /// A batch of a [`PendingLog`] ends with the entry at which it has this many commits, or this encoded size.
-const MAX_MERGED_COMMIT_COUNT: usize = 4096;
-const MAX_MERGED_SIZE: usize = 16 << 20;
+const MAX_MERGED_COMMIT_COUNT: usize = 1000;
+const MAX_MERGED_SIZE: usize = 4 << 20;
+
+/// The size of the cache through which a log is streamed.
+const STREAM_CACHE_SIZE: usize = 1 << 20;
+
+/// Returns a handle for reading a long log once, which would fill the cache of `nodes`.
+pub(crate) fn create_stream_nodes(nodes: &NodeStore) -> NodeStore {
+    nodes.with_separate_cache(STREAM_CACHE_SIZE)
+}
 
 /// The commits that [`list_pending_commits`] returns, for a caller that does not hold them all.
 #[derive(Clone, Copy)]
@@ -73,12 +81,12 @@ pub(crate) fn list_pending_commits(
 }
 
 /// Like [`list_pending_commits`], one entry at a time.
-fn read_pending_entries(
+fn read_pending_entries<'a>(
     nodes: &NodeStore,
-    branch: &Branch,
-    state: &BranchState,
+    branch: &'a Branch,
+    state: &'a BranchState,
     index: u64,
-) -> Result<impl Iterator<Item = Result<Vec<PendingCommit>>>> {
+) -> Result<impl Iterator<Item = Result<Vec<PendingCommit>>> + use<'a>> {
     let entries = branch.read_entries(nodes, index + 1..=u64::MAX, Direction::Forward)?;
     let log_version = branch.get_version_at(state.published.index);
     let mut copied_upgrades = Vec::new();
@@ -137,11 +145,11 @@ pub(crate) fn list_unacknowledged_commits(
 }
 
 /// Like [`list_unacknowledged_commits`], in the memory of one entry.
-fn read_unacknowledged_commits(
+fn read_unacknowledged_commits<'a>(
     nodes: &NodeStore,
-    head: &Branch,
-    state: &BranchState,
-) -> Result<impl Iterator<Item = Result<PendingCommit>>> {
+    head: &'a Branch,
+    state: &'a BranchState,
+) -> Result<impl Iterator<Item = Result<PendingCommit>> + use<'a>> {
     let index = find_last_acknowledged_index(nodes, head, state)?;
     let entries = index.map(|index| read_pending_entries(nodes, head, state, index)).transpose()?;
     let commits = entries.into_iter().flatten().flatten_ok();
@@ -207,7 +215,13 @@ impl crate::storage::Workspace {
     pub(crate) fn read_unacknowledged_commits(
         &self,
     ) -> Result<impl Iterator<Item = Result<PendingCommit>>> {
-        read_unacknowledged_commits(self.stores.get_nodes(), self.get_head(), &self.state.branch)
+        let (nodes, head) = (self.stores.get_nodes(), self.get_head());
+        match self.has_unacknowledged_commits() {
+            true => {
+                read_unacknowledged_commits(&create_stream_nodes(nodes), head, &self.state.branch)
+            }
+            false => read_unacknowledged_commits(nodes, head, &self.state.branch),
+        }
     }
 
     /// Returns whether the current branch has such a commit, without reading its log.

@@ -9,11 +9,15 @@ use anabranch_history::{
     BatchMerge, BatchResult, Branch, Commit, CommitId, HistoryError, LogTimeline, MergeRequest,
     Parent,
 };
+use itertools::Itertools;
 
 use super::{StageMerger, StageResult};
 use crate::Result;
 use crate::commit_factory::CommitFactory;
-use crate::pending::{PendingCommit, PendingLog};
+use crate::pending::{PendingCommit, PendingLog, create_stream_nodes};
+
+/// A series of this many batches is merged at once, which reads it only once and has no work to discard.
+const MAX_SHORT_BATCH_COUNT: usize = 5;
 
 /// What the first stage has added to its target.
 #[derive(Default)]
@@ -42,11 +46,11 @@ impl MergedSeries {
     }
 }
 
-/// Returns the commits of `log`, if they are one batch.
+/// Returns the commits of `log`, unless they are more than [`MAX_SHORT_BATCH_COUNT`] batches.
 pub(super) fn list_short_series(log: PendingLog) -> Result<Option<Vec<PendingCommit>>> {
     let mut batches = log.read_batches()?;
-    let first = batches.next().transpose()?.unwrap_or_default();
-    Ok(batches.next().transpose()?.is_none().then_some(first))
+    let commits = batches.by_ref().take(MAX_SHORT_BATCH_COUNT).flatten_ok().try_collect()?;
+    Ok(batches.next().transpose()?.is_none().then_some(commits))
 }
 
 impl StageMerger<'_> {
@@ -68,6 +72,7 @@ impl StageMerger<'_> {
         mut visit: impl FnMut(&PendingCommit, bool),
         create_own_commit: impl FnOnce(&MergedSeries) -> Result<Option<Commit>>,
     ) -> Result<Option<(Branch, MergedSeries)>> {
+        let log = PendingLog { nodes: &create_stream_nodes(log.nodes), ..log };
         let Some(timeline) = self.create_series_timeline(start, log)? else { return Ok(None) };
         let request = MergeRequest {
             time: CommitFactory::new(self.update.storage.get_options()).get_time(),

@@ -18,7 +18,7 @@ manual. The exceptions without a fix were not tested again.
 | EXC-25 | A waiting pull misses an acknowledgement | [Fixed](../bugs/fixed/waiting-pull-without-barrier.md). `GetNodeStatus` describes one node by design |
 | EXC-29 | `cluster recover` loses pushes | Declared with `--accept-data-loss` |
 | EXC-30 | A chunk is lost on every node | Impossible to fix: no copy exists. The requests fail, and none gets a wrong answer |
-| EXC-35 | A push is not checked against a staged migration | [Fixed](../bugs/fixed/new-leader-skips-staged-check.md) for a new leader. Open for a recomputed migration, whose switch then fails and changes nothing |
+| EXC-35 | A push is not checked against a staged migration | [Fixed](../bugs/fixed/new-leader-skips-staged-check.md) for a new leader. [Open](../bugs/open/recomputed-migration-is-not-staged.md) for a recomputed migration, whose switch then fails and changes nothing |
 | EXC-36 | A node of 0.1.0 refuses to start after the upgrade | [Fixed](../bugs/fixed/unstored-switch.md) |
 | EXC-37 | An unforced retirement knows only each clone's last report | Impossible: an offline clone cannot be asked. Its work stays on a branch |
 | EXC-38 | `migrate abort` replays a resolution without its increments | [Fixed](../bugs/fixed/abort-of-conflicting-commits.md) |
@@ -31,8 +31,8 @@ manual. The exceptions without a fix were not tested again.
 | EXC-55 | A counter drifts from its count | Declared with `MERGE SUM` |
 | EXC-58 | A write at a retired version cannot be retracted | Open. `revert` refuses it, and a resolution writes the winning row again |
 | EXC-60 | Two clones give one row different keys | [Fixed](../bugs/fixed/key-update-merges-by-key.md) |
-| EXC-62 | A statement keeps changed keys in memory without a bound | Open, and a stated limit |
-| EXC-63 | A clone holds all commits of one merge in memory | [Open](../bugs/open/long-backlog-memory.md) |
+| EXC-62 | A statement keeps changed keys in memory without a bound | [Open](../bugs/open/cascade-holds-changed-keys.md) |
+| EXC-63 | A clone holds all commits of one merge in memory | [Fixed](../bugs/fixed/merge-holds-all-commits.md) without conflicts, and [open](../bugs/open/long-backlog-memory.md) with one |
 | EXC-68 | `serve` returns the rows of a deleted clone | The text was wrong: reads fail |
 | EXC-69 | A cancel request does not stop a wait, DDL or a version control function | [Fixed](../bugs/fixed/cancelled-lock-wait.md) for the wait. Open for the others |
 | EXC-73 | A `Repository` method waits for a transaction on its own thread | Open, and stated in the library's manual |

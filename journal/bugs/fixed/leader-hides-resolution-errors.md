@@ -17,4 +17,4 @@ finish. Failing the push instead would take that away.
 
 ## Tests
 
-None asserts the log lines.
+`remote/leader_logs_declined_resolution` counts the lines of declined resolutions. None asserts the warning.

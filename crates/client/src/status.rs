@@ -59,10 +59,13 @@ pub(crate) fn get_status(workspace: &Workspace) -> Result<Status> {
 
 pub(crate) fn build_status<H>(workspace: &Workspace, root_hash: H) -> Result<Status<H>> {
     let (state, head) = (&workspace.state, workspace.get_head());
-    let (snapshot, committed) =
-        (workspace.get_snapshot()?, workspace.get_history().get_head(head)?);
-    let nodes = workspace.stores.get_nodes();
-    let changed = snapshot.list_changed_tables(nodes, &committed)?;
+    let mut changed_tables = Vec::new();
+    if workspace.has_rows_or_changes() {
+        let (snapshot, committed) =
+            (workspace.get_snapshot()?, workspace.get_history().get_head(head)?);
+        let changed = snapshot.list_changed_tables(workspace.stores.get_nodes(), &committed)?;
+        changed_tables.extend(changed.iter().map(|table| table.name.clone()));
+    }
     let claim_in_doubt = workspace.read_claim()?.map(|claim| claim.commit.id());
     let unpushed_count =
         head.get_commit_count().saturating_sub(state.branch.progress.pushed_commit_count);
@@ -73,7 +76,7 @@ pub(crate) fn build_status<H>(workspace: &Workspace, root_hash: H) -> Result<Sta
         schema_hash: head.get_chain_hash(),
         root_hash,
         is_dirty: workspace.get_working_set().is_dirty(),
-        changed_tables: changed.iter().map(|table| table.name.clone()).collect(),
+        changed_tables,
         commit_count: head.get_commit_count(),
         unpushed_commit_count: unpushed_count + u64::from(claim_in_doubt.is_some()),
         conflict_count: workspace.read_stopped_merge()?.map_or(0, |merge| merge.reports.len()),

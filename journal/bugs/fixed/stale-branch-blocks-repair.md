@@ -34,6 +34,6 @@ A branch that cannot be restored costs one request for each remote branch in eac
 
 `storage/repairs.rs`: a deleted remote branch, a retired version, and a remote that was restored without the clone's entry.
 
-## Still open
+## Later
 
-If the current branch is at a retired version and has not migrated, `migrate` fails too, because it reads that version's rows. The first hint named `migrate`, whose hint named the repair. It now names `show` and a new clone. A fix would let `migrate` adopt the remote's first live version, as it does for an irreproducible migration.
+A current branch at a retired version [could not migrate either](damaged-clone-at-retired-version.md).

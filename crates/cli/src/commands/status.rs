@@ -17,10 +17,13 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {}
 
+/// The hash of a lazy clone's own work needs the nodes that its edits replace.
+const LAZY_ROOT_CODES: [ErrorCode; 2] = [ErrorCode::NotCached, ErrorCode::RootExpired];
+
 pub fn run(_: Arguments, context: &mut Context) -> Result<()> {
     let repository = context.open_repository()?;
     let (status, output) = (repository.get_status_without_root()?, &mut context.output);
-    print_json_status(&repository, output)?;
+    print_status_object(&repository, output, &LAZY_ROOT_CODES)?;
     let version = format!(" at schema version {}", status.schema_version);
     output.print_spans(&[(PLAIN, "On branch "), (BOLD, &status.branch), (PLAIN, &version)])?;
     match (status.is_dirty, status.changed_tables.join(", ")) {
@@ -78,12 +81,21 @@ pub fn print_upgrade_hint<H>(status: &Status<H>, output: &mut Output) -> Result<
 
 /// Prints the JSON form of the status, which alone has the root hash, if that form is selected.
 pub fn print_json_status(repository: &Repository, output: &mut Output) -> Result<()> {
+    // The command has taken effect, also on a branch whose rows no repair can restore.
+    print_status_object(repository, output, &[&LAZY_ROOT_CODES[..], &[ErrorCode::Missing]].concat())
+}
+
+/// Omits the root hash if its computation fails with one of `tolerated_codes`.
+fn print_status_object(
+    repository: &Repository,
+    output: &mut Output,
+    tolerated_codes: &[ErrorCode],
+) -> Result<()> {
     if !output.is_json() {
         return Ok(());
     }
     let json = match repository.get_status() {
-        // The hash of a lazy clone's own work needs the nodes that its edits replace.
-        Err(error) if matches!(error.get_code(), ErrorCode::NotCached | ErrorCode::RootExpired) => {
+        Err(error) if tolerated_codes.contains(&error.get_code()) => {
             convert_fields(repository, &repository.get_status_without_root()?, None)
         }
         status => convert_status(repository, &status?),

@@ -312,6 +312,10 @@ fn explain_current_branch(workspace: &Workspace, cause: &Error) -> Error {
     let step = match cause.get_code() {
         ErrorCode::HistoryMismatch => "run `anabranch push --recover` and `anabranch sync`",
         ErrorCode::NotFound => "switch to another branch and merge this one",
+        ErrorCode::SchemaVersion => {
+            "run `anabranch migrate` and `anabranch sync`; if the migration needs those rows, print the \
+             commits with `anabranch show`, and write them again in a new clone"
+        }
         _ => "print the commits with `anabranch show`, and write them again in a new clone",
     };
     let discard = match workspace.get_working_set().is_dirty() {

@@ -190,6 +190,11 @@ impl Workspace {
         Ok(snapshot)
     }
 
+    /// Returns false if a repair has left the branch without its rows, and it has no uncommitted changes.
+    pub fn has_rows_or_changes(&self) -> bool {
+        !self.head.is_placeholder() || self.working_set.is_dirty()
+    }
+
     /// Makes `edited` the rows that SQL sees. `reads` describes the statements that edited them.
     pub fn set_snapshot(&mut self, edited: &Snapshot, reads: &ReadLog) -> Result<()> {
         let needs_previous_rows = !self.working_set.reads.operations.is_empty();

@@ -5,7 +5,7 @@ use anabranch_history::Branch;
 use anabranch_migrate::{MigrationFile, Plan, compute_chain_hash};
 use anabranch_mirror::MissingHistory;
 use anabranch_protocol::Migrations;
-use anabranch_table::SchemaVersion;
+use anabranch_table::{SchemaVersion, Snapshot};
 
 use super::local_tables::{adopt_local_tables, adopt_local_tables_from_later_version};
 use crate::commit_factory::CommitFactory;
@@ -82,7 +82,9 @@ pub(super) fn adopt_version(
     let factory = CommitFactory::new(storage.get_options());
     let (history, time) = (update.get_history().clone(), factory.get_time());
     upgrade_local_tables(&mut update, migrations, &published.branch)?;
-    stash_edits(&factory, &mut update)?;
+    if update.has_rows_or_changes() {
+        stash_edits(&factory, &mut update)?;
+    }
     let undeliverable = keep_retired_work(&mut update, &published.branch)?;
     if let Some(stashed) = &mut update.edit_working_set().stashed {
         stashed.branch = history.adopt_version(&stashed.branch, &published.branch, time)?;
@@ -107,14 +109,16 @@ fn upgrade_local_tables(
     published: &Branch,
 ) -> Result<()> {
     let (own_version, mut reading_versions) = (update.get_version(), Vec::new());
-    if update.state.mode.is_lazy && own_version < migrations.first_live_version {
+    if own_version < migrations.first_live_version {
         for version in (own_version.0 + 1..=published.get_version().0).map(SchemaVersion) {
             if update.get_history().get_plan(published, version)?.has_local_steps_on_synced_rows() {
                 reading_versions.push(version);
             }
         }
     }
-    if let Some((&first, &last)) = reading_versions.first().zip(reading_versions.last()) {
+    if update.state.mode.is_lazy
+        && let Some((&first, &last)) = reading_versions.first().zip(reading_versions.last())
+    {
         // Two states have equal offsets if only upgrade entries lie between them.
         let compute_offset =
             |index: u64, version: SchemaVersion| index.checked_sub(version.0.into());
@@ -146,7 +150,11 @@ fn upgrade_local_tables(
             ));
         }
     }
-    let input = update.get_snapshot()?;
+    // A damaged clone may lack the rows of a retired version.
+    let input = match own_version < migrations.first_live_version && reading_versions.is_empty() {
+        true => Snapshot::new(update.get_history().get_schema(update.get_head(), own_version)?),
+        false => update.get_snapshot()?,
+    };
     adopt_local_tables(update, input, published)
 }
 

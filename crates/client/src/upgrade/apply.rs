@@ -23,7 +23,7 @@ use crate::connections::ConnectionCache;
 use crate::merging::record_migration_conflicts;
 use crate::pending::list_pending_commits;
 use crate::revisions::merge_selection;
-use crate::storage::{CloneState, CloneStorage, MigrationMarker, Update, Workspace};
+use crate::storage::{CloneState, CloneStorage, MigrationMarker, Update, Workspace, is_data_loss};
 use crate::uncommitted::stash_edits;
 use crate::{Error, Result};
 
@@ -119,6 +119,13 @@ match compute(&strict, false) {
         (Some(remote), Ok(plan)) if !remote.irreproducible_versions.contains(&file.version) => {
             match compute(&plan, true) {
                 Err(Error::History(HistoryError::DivergedMigration { .. })) => remote,
+                // No repair can download the input of this migration again.
+                Err(error)
+                    if is_data_loss(error.get_code())
+                        && file.version <= remote.first_live_version =>
+                {
+                    remote
+                }
                 result => return result,
             }
         }

@@ -241,7 +241,7 @@ impl<'a> History<'a> {
         read_writes(connection.unwrap(), self.event_count)
     }
 
-    fn run_random_operation(&mut self, number: u32, log: &mut Vec<String>) {
+    fn run_random_operation(&mut self, number: u32, should_collect: bool, log: &mut Vec<String>) {
         let index = self.random.random_range(0..CLONES.len());
         let operation = WEIGHTS.choose_weighted(&mut self.random, |entry| entry.1).unwrap().0;
         let fault = *Fault::ALL.choose(&mut self.random).unwrap();
@@ -275,6 +275,9 @@ impl<'a> History<'a> {
             );
         } else if matches!(operation, Operation::Push | Operation::Sync | Operation::Upgrade) {
             self.acknowledged.extend(self.read_writes(index, Some("HEAD")));
+        }
+        if should_collect {
+            self.open_clone(index).collect_garbage(false).unwrap();
         }
         self.check_writes(index, operation, number, result.is_ok());
         match operation {
@@ -364,15 +367,20 @@ impl<'a> History<'a> {
 
 #[test]
 fn no_sequence_of_operations_and_faults_loses_splits_or_repeats_a_write() {
-    check_random_histories(false);
+    check_random_histories(false, false);
 }
 
 #[test]
 fn no_sequence_of_operations_and_faults_loses_a_write_if_mirrors_have_tails() {
-    check_random_histories(true);
+    check_random_histories(true, false);
 }
 
-fn check_random_histories(keeps_tails: bool) {
+#[test]
+fn no_sequence_of_operations_with_tails_loses_a_write_if_a_collection_follows_each() {
+    check_random_histories(true, true);
+}
+
+fn check_random_histories(keeps_tails: bool, always_collects: bool) {
     let seeds = std::env::var("HISTORY_SEEDS").unwrap_or("0..24".to_owned());
     let (start, end) = seeds.split_once("..").expect("HISTORY_SEEDS must be START..END");
     let seeds = (start.parse::<u64>().unwrap()..end.parse().unwrap()).chain(REGRESSION_SEEDS);
@@ -386,7 +394,9 @@ fn check_random_histories(keeps_tails: bool) {
         let mut log = Vec::new();
         let run_history = || {
             let mut history = History::new(&remotes[seed as usize % 2], seed);
-            (1..=OPERATION_COUNT).for_each(|number| history.run_random_operation(number, &mut log));
+            for number in 1..=OPERATION_COUNT {
+                history.run_random_operation(number, always_collects, &mut log);
+            }
             log.push("convergence".to_owned());
             history.check_convergence();
         };

@@ -63,3 +63,7 @@ answered the others with `Busy`. It drained by 569 s, under the unchanged load. 
 
 Of the syncs that failed, with those that deliver an upgrade's commits, 23 were refused as overloaded for 10 s. The other 36 showed [a bug in the retries](../bugs/fixed/queued-sync-fails-at-failover.md).
 The hosts' highest peaks of disk use came after the load had ended, during a collection.
+
+## Second run (7431b6bc)
+
+**Question.** The collector now starts earlier and frees segments while it copies, which was measured on an uncapped disk at 5 million rows. Does that bound the peaks on capped disks, where a collection takes minutes, and what does it cost the syncs?

@@ -33,9 +33,12 @@ use crate::{
 /// The growth below which no collection is due, however small the store is.
 const MIN_GARBAGE_BYTES: u64 = 4 << 20;
 /// A collection is due once the store has grown by this fraction, which bounds its peak size.
-const GROWTH_DIVISOR: u64 = 8;
-/// A smaller store may instead grow by half of its live size, up to this many bytes.
+const GROWTH_DIVISOR: u64 = 16;
+/// A smaller store may instead grow by the next fractions of its live size and of the size that the last
+/// collection has kept, up to this many bytes.
 const SMALL_STORE_GROWTH_BYTES: u64 = 128 << 20;
+const SMALL_LIVE_DIVISOR: u64 = 2;
+const SMALL_KEPT_DIVISOR: u64 = 8;
 /// The number of new segments that makes a collection due, since each costs lookups a probe.
 const MAX_NEW_SEGMENTS: u64 = 32;
 /// A large store may instead gain a segment for each of this many bytes, since marking it takes minutes.
@@ -88,7 +91,7 @@ pub struct GcOptions<'a> {
     /// How long to wait for other views to close the removed segments, so that none of them has to
     /// free their space.
     pub reader_timeout: Duration,
-    /// Stops the copying while readers keep open the originals of an eighth of the store, and ends the
+    /// Stops the copying while readers keep open the originals of a sixteenth of a large store, and ends the
     /// collection if they still do after this time. With `None`, only the free space limits the copies.
     pub blocked_copy_timeout: Option<Duration>,
     /// Limits the rate of copying and freeing, to leave disk bandwidth to other processes. The
@@ -173,10 +176,11 @@ struct RemainingBytes {
     kept_bytes: u64,
 }
 
-/// Returns the size at which a collection is due for a store with `live_bytes` and no garbage.
-fn compute_size_limit(live_bytes: u64) -> u64 {
-    let growth = (live_bytes / 2).min(SMALL_STORE_GROWTH_BYTES).max(live_bytes / GROWTH_DIVISOR);
-    live_bytes.saturating_add(growth)
+/// Returns `byte_count` plus the growth that makes a collection due. `small_divisor` gives that growth for a
+/// small store.
+fn compute_size_limit(byte_count: u64, small_divisor: u64) -> u64 {
+    let small_growth = (byte_count / small_divisor).min(SMALL_STORE_GROWTH_BYTES);
+    byte_count.saturating_add(small_growth.max(byte_count / GROWTH_DIVISOR))
 }
 
 impl DiskStore {
@@ -242,8 +246,8 @@ impl DiskStore {
     pub(super) fn raise_threshold(&self, added: Usage) -> Result<()> {
         let (old, growth) = (self.shared.control.read_threshold()?, added.total_bytes);
         let base_byte_count = old.base_byte_count.saturating_add(growth);
-        let increase =
-            compute_size_limit(base_byte_count) - compute_size_limit(old.base_byte_count);
+        let increase = compute_size_limit(base_byte_count, SMALL_LIVE_DIVISOR)
+            - compute_size_limit(old.base_byte_count, SMALL_LIVE_DIVISOR);
         self.shared.control.write_threshold(Threshold {
             byte_count: old.byte_count.saturating_add(increase),
             segment_count: old.segment_count.saturating_add(added.segment_count as u64),
@@ -380,8 +384,8 @@ impl DiskStore {
         let (live_bytes, kept_bytes) = remaining
             .map_or((0, total_bytes), |it| (it.live_bytes, total_bytes.min(it.kept_bytes)));
         let threshold = Threshold {
-            byte_count: compute_size_limit(live_bytes)
-                .max(kept_bytes + kept_bytes / GROWTH_DIVISOR),
+            byte_count: compute_size_limit(live_bytes, SMALL_LIVE_DIVISOR)
+                .max(compute_size_limit(kept_bytes, SMALL_KEPT_DIVISOR)),
             segment_count: segment_count as u64,
             base_byte_count: total_bytes,
         };

@@ -31,8 +31,8 @@ const MAX_READ_SIZE: usize = 512 << 10;
 /// Shorter reads go through the page cache, which bulk threads fill in larger windows. The tasks of
 /// adjacent key ranges then share one disk operation.
 const MIN_DIRECT_READ_SIZE: u64 = 128 << 10;
-/// Shorter files are only removed, because each truncation takes about a millisecond.
-const MIN_TRUNCATED_LENGTH: u64 = 8 << 20;
+/// A truncation frees at least this much, because each takes about a millisecond.
+const MIN_TRUNCATED_LENGTH: u64 = 1 << 20;
 const WRITE_SIZE: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -255,9 +255,11 @@ impl Segment {
             None => file_system.remove_file(&path),
             Some(index) if index == 0 || self.blocks[0].get_end() < MIN_TRUNCATED_LENGTH => Ok(()),
             Some(first_index) => file_system.open(&path, OpenMode::ReadWrite).and_then(|file| {
-                file.set_length(
-                    self.blocks[first_index].get_end().next_multiple_of(PAGE_SIZE as u64),
-                )
+                let length = self.blocks[first_index].get_end().next_multiple_of(PAGE_SIZE as u64);
+                match file.get_metadata()?.length >= length + MIN_TRUNCATED_LENGTH {
+                    true => file.set_length(length),
+                    false => Ok(()),
+                }
             }),
         };
     }

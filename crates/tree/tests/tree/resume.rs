@@ -230,3 +230,35 @@ fn a_job_that_another_process_is_running_is_run_privately() {
     context.run_job([1; 32], run_paused_job).unwrap();
     assert_eq!(host.open_store().unwrap().list_pins().unwrap().len(), 1);
 }
+
+#[test]
+fn a_stage_frees_short_spill_files_while_it_reads_them() {
+    use anabranch_tree::bulk::Stage;
+    use rand::{Rng, SeedableRng};
+
+    const TASK_COUNT: usize = 8;
+    const RECORDS_PER_TASK: usize = 4096;
+    let host = Host::new(0);
+    let sum_spill_lengths = || -> u64 {
+        let spill_files = host.list_spill_files();
+        let files = host.file_system.list_files().into_iter();
+        files.filter(|(path, _)| spill_files.contains(path)).map(|(_, length)| length).sum()
+    };
+    let context = host.create_context(Limits { thread_count: 1, memory_limit: 12 << 20 }).unwrap();
+    let record_count = (TASK_COUNT * RECORDS_PER_TASK) as u64;
+    let run_stages = |job: &mut anabranch_tree::bulk::Job| {
+        let stage = Stage::new("emit").with_streams(1);
+        let mut output = job.run_tasks(&stage, TASK_COUNT, record_count, |index, output| {
+            let (mut random, mut record) =
+                (rand::rngs::StdRng::seed_from_u64(index as u64), [0; 1024]);
+            (0..RECORDS_PER_TASK).try_for_each(|_| {
+                random.fill_bytes(&mut record);
+                output.emit(0, &record[..16], &record[16..])
+            })
+        })?;
+        let stream = output.streams.remove(0);
+        job.reduce(&Stage::new("measure"), stream, |_, _| Ok::<_, TreeError>(sum_spill_lengths()))
+    };
+    let lengths = context.run_job([1; 32], run_stages).unwrap().results;
+    assert!(lengths[0] > 32 << 20 && lengths[lengths.len() - 1] < lengths[0] / 2, "{lengths:?}");
+}

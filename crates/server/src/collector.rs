@@ -29,6 +29,10 @@ const MAX_COLLECTION_DELAY: Duration = Duration::from_secs(3600);
 const SEGMENT_RELEASE_DELAY: Duration = Duration::from_secs(20);
 /// How long checkpoints and leases keep the trees of a version that the state has released.
 const VERSION_RELEASE_DELAY: Duration = Duration::from_secs(150);
+/// The same after a start, when no lease exists. It exceeds the interval of checkpoints.
+const STARTUP_RELEASE_DELAY: Duration = Duration::from_secs(70);
+/// The time from a failed collection to the next one, if the store does not grow.
+const RETRY_DELAY: Duration = Duration::from_secs(150);
 /// It leaves a quarter of a cloud disk to the log and the checkpoints.
 const COLLECTION_BYTES_PER_SECOND: u64 = 90 << 20;
 
@@ -61,7 +65,10 @@ impl GarbageCollector {
                 // The next collection can start while this one waits to close its segments.
                 let collector = Arc::clone(&self);
                 tokio::spawn(async move {
-                    report_failure(run_blocking(&collector, |it| it.collect_garbage(false)).await);
+                    let result = run_blocking(&collector, |it| it.collect_garbage(false)).await;
+                    if report_failure(result).is_none() {
+                        collector.request_collection_after(RETRY_DELAY).await;
+                    }
                 });
             }
         }
@@ -69,6 +76,8 @@ impl GarbageCollector {
 
     /// Retiring a version or deleting a branch shrinks the live size without growing the store.
     pub async fn request_collections(self: Arc<Self>) {
+        // The previous process may have ended before its request, or during the collection.
+        tokio::spawn(Arc::clone(&self).request_collection_after(STARTUP_RELEASE_DELAY));
         let mut previous_versions = HashSet::new();
         loop {
             let versions: HashSet<_> = self
@@ -80,11 +89,15 @@ impl GarbageCollector {
             let is_released = !previous_versions.is_subset(&versions);
             previous_versions = versions;
             if is_released {
-                tokio::time::sleep(VERSION_RELEASE_DELAY).await;
-                drop(self.storage.get_disk().request_garbage_collection());
+                Arc::clone(&self).request_collection_after(VERSION_RELEASE_DELAY).await;
             }
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
+    }
+
+    async fn request_collection_after(self: Arc<Self>, delay: Duration) {
+        tokio::time::sleep(delay).await;
+        drop(self.storage.get_disk().request_garbage_collection());
     }
 
     /// Deletes the chunks that this node no longer needs. Unless `is_exhaustive`, running requests

@@ -199,13 +199,18 @@ impl Builds {
         self.remove_files_except(&ids);
     }
 
-    /// Deletes the files of all upgrades but `ids`. A failure leaves them for the next call.
+    /// Deletes the files of all upgrades but `ids`, and requests a collection of what they have pinned. A
+    /// failure leaves them for the next call.
     pub fn remove_files_except(&self, ids: &[UpgradeId]) {
         for name in OsFileSystem.list_directory(&self.directory).unwrap_or_default() {
-            if ids.iter().all(|&id| format_directory_name(id) != name)
-                && let Err(error) = OsFileSystem.remove_directory_all(&self.directory.join(&name))
-            {
-                tracing::warn!(%error, name, "cannot remove the files of a finished upgrade");
+            if ids.iter().any(|&id| format_directory_name(id) == name) {
+                continue;
+            }
+            match OsFileSystem.remove_directory_all(&self.directory.join(&name)) {
+                Ok(()) => drop(self.storage.get_disk().request_garbage_collection()),
+                Err(error) => {
+                    tracing::warn!(%error, name, "cannot remove the files of a finished upgrade")
+                }
             }
         }
     }

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_mirror::{
-    RunCache, compact_mirrors, remove_mirrors, remove_superseded_mirrors, remove_unused_mirrors,
+    RunCache, compact_mirrors, remove_mirrors, remove_retired_versions, remove_superseded_mirrors,
+    remove_unused_mirrors,
 };
 use anabranch_store::{ChunkStore, GcOptions, Pin};
 
 use crate::storage::{
-    CloneStorage, MissingChunkPolicy, PIN_ID, Stores, find_oldest_version, find_store_upstreams,
+    CloneStorage, MissingChunkPolicy, PIN_ID, Stores, find_store_upstreams, list_clone_versions,
     require_own_files, require_shareable_store, require_sole_owner, try_register_clone,
 };
 use crate::{Error, Result};
@@ -151,7 +152,9 @@ fn release_unused_caches(
     if let Some(upstreams) = find_store_upstreams(storage, stores, lease_timeout)? {
         remove_unused_mirrors(&stores.mirror_store, &upstreams, lease_timeout)?;
     }
-    let Some(oldest) = find_oldest_version(stores, lease_timeout)? else { return Ok(()) };
+    let versions = list_clone_versions(stores, lease_timeout)?;
+    let Some(&oldest) = versions.first() else { return Ok(()) };
+    remove_retired_versions(&stores.mirror_store, &versions)?;
     remove_mirrors(&stores.mirror_store, |range| range.oldest < oldest)?;
     Ok(RunCache::release_through(&stores.mirror_store, oldest)?)
 }

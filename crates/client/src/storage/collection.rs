@@ -1,5 +1,6 @@
 //! Decides when a garbage collection starts, and who runs it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -75,20 +76,20 @@ pub(crate) fn acquire_write_lock(
 /// Makes a collection due if no clone of the store is still on `version`. The live size then
 /// shrinks by up to a copy of the database, although the store does not grow.
 pub(super) fn release_version(stores: &Stores, version: SchemaVersion, lease_timeout: Duration) {
-    if find_oldest_version(stores, lease_timeout).is_ok_and(|oldest| oldest > Some(version)) {
+    if list_clone_versions(stores, lease_timeout).is_ok_and(|it| it.first() > Some(&version)) {
         stores.shared.request_garbage_collection().ok();
     }
 }
 
-/// Returns the oldest version of a remote that a clone of the store continues.
-pub(crate) fn find_oldest_version(
+/// Returns the versions of remotes that the clones of the store continue.
+pub(crate) fn list_clone_versions(
     stores: &Stores,
     lease_timeout: Duration,
-) -> Result<Option<SchemaVersion>> {
+) -> Result<BTreeSet<SchemaVersion>> {
     let states = stores.shared.read_pinned_payloads()?.into_iter();
     let states = states.filter_map(|payload| CloneState::from_record(&payload).ok());
     let payloads = stores.shared.read_lease_payloads(lease_timeout)?.into_iter().flatten();
     let leased_versions =
         payloads.filter_map(|payload| decode_prefix("lease payload", &payload).ok());
-    Ok(states.map(|state| get_leased_version(&state)).chain(leased_versions).flatten().min())
+    Ok(states.map(|state| get_leased_version(&state)).chain(leased_versions).flatten().collect())
 }

@@ -28,7 +28,7 @@ mod workspace;
 
 pub(crate) use cache::{StateCache, load_state};
 pub(crate) use clone_storage::{CloneStorage, METADATA_DIRECTORY, Maintenance, StateReader};
-pub(crate) use collection::{acquire_write_lock, find_oldest_version};
+pub(crate) use collection::{acquire_write_lock, list_clone_versions};
 pub(crate) use delivery::{DeliveryState, MAX_UNREPORTED_COUNT, PushTicket};
 pub(crate) use identity::{Fingerprint, Location, require_own_files};
 pub(crate) use inherited_changes::are_inherited_edits_included;

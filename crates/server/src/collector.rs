@@ -51,7 +51,10 @@ impl GarbageCollector {
         let mut idle_time = Instant::now();
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
-            if !self.storage.leases.has_recent_upload() {
+            // A client that repeats a refused upload must not postpone the collection that it needs.
+            if !self.storage.leases.has_recent_upload()
+                || self.storage.require_free_space().is_err()
+            {
                 idle_time = Instant::now();
             } else if idle_time.elapsed() < MAX_COLLECTION_DELAY {
                 continue;

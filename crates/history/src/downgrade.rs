@@ -153,6 +153,12 @@ impl<'a> TableConverter<'a> {
         tables.iter().map(|table| table.get_column(id).map(|it| it.column_type)).all_equal()
     }
 
+    /// Under another rule an increment becomes an assignment, or a write merges with other writes.
+    fn has_same_merge_rule(&self, id: ColumnId) -> bool {
+        let tables = [self.source, self.target.table];
+        tables.iter().map(|table| table.get_column(id).map(|it| it.merge_rule)).all_equal()
+    }
+
     /// A computed column may have another meaning before the migration, such as another unit.
     fn is_computed(&self, id: ColumnId) -> bool {
         self.lineage_map.is_computed(self.source.id, id)
@@ -214,7 +220,9 @@ impl<'a> TableConverter<'a> {
     fn is_convertible(&self, key: &Key, delta: &RowDelta) -> Result<bool> {
         let encoded = match delta {
             RowDelta::Update(cells) => {
-                let is_copied = |id| self.has_column(id) && !self.is_computed(id);
+                let is_copied = |id| {
+                    self.has_column(id) && !self.is_computed(id) && self.has_same_merge_rule(id)
+                };
                 let is_valid = |id, value: &Value| {
                     !value.is_null()
                         || self.target.table.get_column(id).is_some_and(|it| it.is_nullable)

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use anabranch_base::ErrorCode;
+use anabranch_base::{ErrorCode, Hasher};
 use anabranch_history::{
     Amendment, AmendmentKind, Assignment, Branch, Commit, CommitContent, CommitId, CommitKind,
     Conflict, ConflictKind, Conflicted, HistoryError, LogTimeline, MergeOutcome, MergeRequest,
@@ -10,13 +10,13 @@ use anabranch_history::{
 };
 use anabranch_mirror::{MissingHistory, RunCache, find_upgrades};
 use anabranch_protocol::DEFAULT_BRANCH;
-use anabranch_table::SchemaVersion;
+use anabranch_table::{RowId, SchemaVersion};
 
 use super::get_migration_branch;
 use super::local_tables::restore_local_tables;
+use super::net_change::{commit_net_change, describe_net_change, list_original_ids};
 use super::replay::{CommitGroup, Replay, skip_conflicting_groups};
 use crate::announcement::create_short_timeout_connections;
-use crate::commit::commit_workspace;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::{list_keeping_branches, widen_branch};
@@ -204,7 +204,7 @@ fn undo_version(
         // This writes again what a skipped commit lost when the commit beneath it was retracted.
         commits.iter().try_for_each(|commit| record_reads(commit, &mut kept))?;
         kept.set_synced_rows(&history.get_head(head)?)?;
-        commit_workspace(factory, &mut kept, "Keep the changes to replayed rows")?;
+        commit_kept_changes(factory, &mut kept, &groups)?;
     }
     if has_skipped_changes {
         keep_uncommitted_changes(factory, &mut kept, old)?;
@@ -225,6 +225,22 @@ fn undo_version(
     }
     record_pushed_commits(&mut new, old.get_clean_branch(), &old.state.branch)?;
     Ok((new, report))
+}
+
+/// Commits the edits of `kept`, which repeat writes of the skipped `groups`. An abort in a copy of the clone
+/// makes another such commit, so both name originals that are derived from the skipped commits.
+fn commit_kept_changes(
+    factory: &CommitFactory,
+    kept: &mut Workspace,
+    groups: &[CommitGroup],
+) -> Result<()> {
+    let skipped = groups.iter().filter(|it| it.is_skipped).flat_map(|it| &it.commits);
+    let derive_id =
+        |id: CommitId| CommitId(Hasher::with_domain("kept changes").update(&id.0).finalize());
+    let ids = skipped.filter(|it| it.has_writes()).flat_map(list_original_ids).map(derive_id);
+    let message = "Keep the changes to replayed rows";
+    let content = factory.describe_commit(kept.get_head(), CommitKind::Regular, message);
+    commit_net_change(kept, content, ids.collect()).map(drop)
 }
 
 /// Returns `old` as it was at its last own commit of an older version, for older commits that merge
@@ -373,6 +389,7 @@ fn replay_groups<'a>(
 
 /// Returns a resolution, without parents, of the conflicts of replayed deletes that `old` has merged.
 /// An older update that leaves a row as a delete found it conflicts only once they share a version.
+/// A conflict with an update that the migration has hidden from the delete is not resolved.
 fn confirm_deletes(
     old: &Workspace,
     groups: &[CommitGroup],
@@ -386,7 +403,9 @@ fn confirm_deletes(
     let (old_rows, mut deletes) = (history.get_head(old.get_head())?, Vec::new());
     for group in groups.iter().filter(|it| !it.is_skipped && it.has_version(old.get_version())) {
         for row in group.select_written_rows(history, &rows)? {
-            if !old_rows.get_rows_tree(row.table).contains_key(history.get_nodes(), &row.key)? {
+            if !old_rows.get_rows_tree(row.table).contains_key(history.get_nodes(), &row.key)?
+                && !has_hidden_cells(old, &row)?
+            {
                 deletes.push(Assignment {
                     row,
                     cells: None,
@@ -405,6 +424,23 @@ fn confirm_deletes(
         ..header.clone()
     };
     Ok((!deletes.is_empty()).then_some(content))
+}
+
+/// Returns whether the newest migration of `old` drops the older `row`, or does not copy one of its cells.
+fn has_hidden_cells(old: &Workspace, row: &RowId) -> Result<bool> {
+    let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
+    let older = history.get_head_at(head, SchemaVersion(version.0 - 1))?;
+    if !older.get_rows_tree(row.table).contains_key(history.get_nodes(), &row.key)? {
+        return Ok(false);
+    }
+    let (table, sources) =
+        (older.schema.require_table(row.table)?, history.list_sources(head, version, row)?);
+    let is_copied = |id| {
+        table.primary_key.contains(&id)
+            || sources.iter().any(|it| it.row == *row && it.copied_columns.contains(&(id, id)))
+    };
+    Ok(history.get_base_row(head, version, row)?.is_none()
+        || !table.columns.iter().all(|column| is_copied(column.id)))
 }
 
 /// Returns a branch at the aborted version that has `new`, the original `commits` and their
@@ -505,7 +541,16 @@ fn keep_uncommitted_changes(
     old: &Workspace,
 ) -> Result<()> {
     // Stashed changes that depend on a replayed commit conflict, and become plain edits instead.
-    let _conflict =
-        set_uncommitted_changes(factory, kept, old.get_working_set().get_stashed_commits())?;
-    kept.set_snapshot(&old.get_snapshot()?, &old.get_working_set().reads)
+    let (working_set, mut originals) = (old.get_working_set(), Vec::new());
+    if set_uncommitted_changes(factory, kept, working_set.get_stashed_commits())?.is_err() {
+        let stashed = working_set.get_stashed_commits().iter().filter(|it| it.has_writes());
+        originals = describe_net_change(stashed.flat_map(list_original_ids).collect());
+    }
+    kept.set_snapshot(&old.get_snapshot()?, &working_set.reads)?;
+    // A copy of the clone can commit the same edits.
+    if !kept.get_working_set().tables.is_empty() {
+        originals.extend(&working_set.replaced_commits);
+        kept.edit_working_set().replaced_commits.extend(originals);
+    }
+    Ok(())
 }

@@ -97,7 +97,8 @@ fn keep_edited_rows(workspace: &mut Workspace, plan: &Plan, own: LocalTables) ->
 }
 
 /// Returns `common`, the tables that `plan` derives from the common ancestor, with the rows of `own`
-/// wherever an earlier branch derived other rows too. The earlier result then stands.
+/// wherever an earlier branch derived other rows too, or the row has been deleted since. The earlier result
+/// or the delete then stands.
 fn omit_derived_conflicts(
     workspace: &Workspace,
     plan: &Plan,
@@ -109,15 +110,19 @@ fn omit_derived_conflicts(
     let earlier = (working_set.local_bases)
         .get(&[plan.previous_schema().chain_hash, schema.chain_hash])
         .or(working_set.local_tables.get(&schema.chain_hash));
-    let [common, own, earlier] = [common, own, earlier.cloned().unwrap_or_default()]
-        .map(|tables| Snapshot { schema: schema.clone(), tables });
+    let existing = working_set.local_tables.get(&schema.chain_hash).cloned().unwrap_or_default();
+    let [common, own, earlier, existing] =
+        [common, own, earlier.cloned().unwrap_or_default(), existing]
+            .map(|tables| Snapshot { schema: schema.clone(), tables });
     let mut base = common.clone();
     for table in schema.tables.values().filter(|table| table.is_local) {
         for batch in &common.diff_table(nodes, table, &own).chunks(BULK_ROW_COUNT) {
             let mut changes = Vec::new();
             for change in batch {
                 let change = change?;
-                if earlier.get_row(nodes, table.id, &change.key)? != change.before {
+                let is_deleted = change.before.is_some()
+                    && existing.get_row(nodes, table.id, &change.key)?.is_none();
+                if is_deleted || earlier.get_row(nodes, table.id, &change.key)? != change.before {
                     changes.push(change);
                 }
             }
@@ -448,8 +453,15 @@ pub(super) fn restore_local_tables(workspace: &mut Workspace, plan: &Plan) -> Re
         Err(error) if error.get_code() == ErrorCode::Conflict => return Ok(true),
         result => result?,
     };
+    // Deletes can have emptied the migrated tables.
+    let has_migrated_rows = !migrated.is_empty() || !base.is_empty();
+    // The newer tables already account for the restored writes, so the next migration must not add them.
+    if let Some(input) = workspace.edit_working_set().local_bases.get_mut(&[schemas[0]; 2]) {
+        input.retain(|id, _| plan.changes_table(*id));
+        input.extend(unmigrated.clone());
+    }
     base.extend(unmigrated);
     record_base(workspace, plan.previous_schema(), plan.schema(), base);
     workspace.set_local_tables(schemas[0], merged);
-    Ok(!migrated.is_empty())
+    Ok(has_migrated_rows)
 }

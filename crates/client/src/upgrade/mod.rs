@@ -13,6 +13,7 @@ mod common_ancestor;
 mod dialect;
 mod lazy_backlog;
 mod local_tables;
+mod net_change;
 mod older_local_tables;
 mod reassigned_keys;
 mod renumbered;

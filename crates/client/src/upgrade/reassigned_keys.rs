@@ -1,11 +1,14 @@
 //! The keys that identify other rows, or none, without the commits that an abort skips.
 //!
-//! The copy of a commit follows no skipped commit, so the merge finds no conflict between them.
+//! The copy of a commit follows no skipped commit, so the merge finds no conflict between them. The aborted
+//! migration itself can also have given a referenced key to another row.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use anabranch_history::{Branch, Commit, History, RowDelta, WriteKind};
-use anabranch_table::{ColumnId, Key, RowId, Schema, TableId, TableSchema, Value};
+use anabranch_history::{Branch, Commit, History, RowDelta, RowWrite, WriteKind};
+use anabranch_table::{
+    ColumnId, ForeignKey, Key, RowId, Schema, SchemaVersion, Snapshot, TableId, TableSchema, Value,
+};
 
 use crate::Result;
 
@@ -136,6 +139,96 @@ impl ReassignedKeys {
     }
 }
 
+/// Returns whether the key of `write` identifies another row afterwards, or none.
+pub(super) fn is_replacing_row(write: &RowWrite) -> bool {
+    write.is_structural() || write.kind == WriteKind::Replacement
+}
+
+/// Returns whether `commits` write a reference that may lead to another parent without the newest migration
+/// of `branch`.
+pub(super) fn has_redirected_reference(
+    history: &History,
+    branch: &Branch,
+    commits: &[Commit],
+) -> Result<bool> {
+    let (version, mut is_redirected) = (branch.get_version(), false);
+    if commits.iter().flat_map(|it| &it.changesets).all(|it| it.version < version) {
+        return Ok(false);
+    }
+    let plan = history.get_plan(branch, version)?;
+    let older = history.get_head_at(branch, SchemaVersion(version.0 - 1))?;
+    let is_unchanged = |reference: &ForeignKey| {
+        let (id, lineage_map) = (reference.parent_table, plan.lineage_map());
+        let is_copied = |column: &ColumnId| {
+            plan.schema().get_table(id).is_some_and(|it| it.get_column(*column).is_some())
+                && !lineage_map.is_computed(id, *column)
+        };
+        lineage_map.is_identity(id) && reference.parent_columns.iter().all(is_copied)
+    };
+    // For each table, the older references that need a proof, each with its newer counterpart.
+    let mut references = BTreeMap::<_, Vec<_>>::new();
+    for table in older.schema.tables.values() {
+        let Some(newer_table) = plan.schema().get_table(table.id) else { continue };
+        let is_kept = |it: &&ForeignKey| {
+            it.columns.iter().all(|column| newer_table.get_column(*column).is_some())
+        };
+        for reference in table.foreign_keys.iter().filter(is_kept) {
+            let get_parent = |it: &ForeignKey| (it.parent_table, it.parent_columns.clone());
+            let newer = (newer_table.foreign_keys.iter())
+                .filter(|it| it.columns == reference.columns)
+                .min_by_key(|it| get_parent(it) != get_parent(reference));
+            if newer.is_some_and(|it| get_parent(it) != get_parent(reference))
+                || !is_unchanged(reference)
+            {
+                references.entry(table.id).or_default().push((reference, newer));
+            }
+        }
+    }
+    if references.is_empty() {
+        return Ok(false);
+    }
+    let rows = history.get_head(branch)?;
+    visit_writes(history, branch, commits, |write| {
+        for &(reference, newer) in references.get(&write.table.id).into_iter().flatten() {
+            if !is_redirected && let Some(values) = write.find_new_values(&reference.columns)? {
+                is_redirected = match newer.zip(values.into_iter().collect::<Option<Vec<_>>>()) {
+                    Some((newer, values)) => {
+                        let sides = [(&older, reference), (&rows, newer)];
+                        !has_same_parent(history, branch, sides, &values)?
+                    }
+                    None => true,
+                };
+            }
+        }
+        Ok(())
+    })?;
+    Ok(is_redirected)
+}
+
+/// Returns whether the newest migration of `branch` has made the parent with `values` only of the older one.
+/// `sides` has the rows and the foreign key before and after that migration.
+fn has_same_parent(
+    history: &History,
+    branch: &Branch,
+    sides: [(&Snapshot, &ForeignKey); 2],
+    values: &[Value],
+) -> Result<bool> {
+    let [older, newer] = sides.map(|(rows, reference)| -> Result<_> {
+        let (nodes, table) =
+            (history.get_nodes(), rows.schema.require_table(reference.parent_table)?);
+        let key = rows.find_keys(nodes, table, &reference.parent_columns, values, 1)?.pop();
+        Ok(key.map(|key| RowId { table: table.id, key }))
+    });
+    let Some((older, newer)) = older?.zip(newer?) else { return Ok(false) };
+    let (version, (rows, reference)) = (branch.get_version(), sides[1]);
+    // A commit can have given the values to this row since the migration.
+    let Some(base) = history.get_base_row(branch, version, &newer)? else { return Ok(false) };
+    let table = rows.schema.require_table(newer.table)?;
+    let sources = history.list_sources(branch, version, &newer)?;
+    Ok(table.get_column_indexes(&reference.parent_columns).map(|it| &base[it]).eq(values)
+        && sources.iter().map(|it| &it.row).eq([&older]))
+}
+
 /// Leaves out separating commits, which the merge of the copies makes again.
 fn visit_writes(
     history: &History,
@@ -150,7 +243,7 @@ fn visit_writes(
             let table = schema.require_table(*table)?;
             for write in writes.list_writes(history.get_nodes(), table) {
                 let write = write?;
-                let is_replacing = write.is_structural() || write.kind == WriteKind::Replacement;
+                let is_replacing = is_replacing_row(&write);
                 let insert = write.get_inserted_bytes().cloned().map(RowDelta::Insert);
                 let (key, delta) =
                     (write.key.clone(), insert.unwrap_or_else(|| write.delta.clone()));

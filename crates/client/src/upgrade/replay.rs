@@ -9,7 +9,7 @@ use anabranch_history::{
 use anabranch_table::{RowId, SchemaVersion};
 use anabranch_tree::NodeStore;
 
-use super::reassigned_keys::ReassignedKeys;
+use super::reassigned_keys::{ReassignedKeys, has_redirected_reference};
 use crate::Result;
 use crate::revisions::CommitRewriter;
 
@@ -191,6 +191,8 @@ impl<'a> Replay<'a> {
         }
         group.is_skipped |=
             self.reassigned_keys.is_used_by(self.history, branch, &group.commits)?;
+        group.is_skipped =
+            group.is_skipped || has_redirected_reference(self.history, branch, &group.commits)?;
         let mut converted = Vec::new();
         for commit in group.commits.iter().take_while(|_| !group.is_skipped) {
             let is_replayed = |id| self.rewriter.has_copy(id);

@@ -130,12 +130,165 @@ fn work_on_a_renumbered_migration_is_refused_unless_its_copy_means_the_same() {
         ),
         (&["UPDATE t SET team = 'core', id = 2"], ADD_OWNER, "SELECT 1"),
         (&reinsert, ADD_OWNER, "SELECT 1"),
+        (
+            &[SET_TEAM],
+            ADD_OWNER,
+            "UPDATE t SET team = 'web'\na commit\na edit UPDATE t SET team = NULL",
+        ),
     ] {
         let script = format!(
             "a edit {later_write}\na commit\na merge aborted-migration-2 => version
              a SELECT id, team FROM t => 1|NULL"
         );
         run_renumbered(writes, other, &script);
+    }
+}
+
+const FAMILY_SCHEMA: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT, email TEXT UNIQUE);
+    CREATE TABLE posts (id INTEGER PRIMARY KEY, author INTEGER REFERENCES users, contact TEXT REFERENCES users (email))";
+const USERS: &str = "INSERT INTO users VALUES (1, 'ann', 'a'), (2, 'bob', 'b')";
+const ADD_TOPIC: &str = "ALTER TABLE posts ADD topic TEXT";
+const ADD_TABLE: &str = "CREATE TABLE unrelated (id INTEGER PRIMARY KEY)";
+
+#[test]
+fn work_on_a_renumbered_migration_keeps_its_parents() {
+    let swap_emails = "UPDATE users SET email = NULL WHERE id = 2; \
+        UPDATE users SET email = 'b' WHERE id = 1";
+    let reinsert =
+        "DELETE FROM users WHERE id = 2\na commit\na edit INSERT INTO users VALUES (2, 'bob', 'b')";
+    for (column, other, later_write, is_copied) in [
+        ("author", ADD_TABLE, "UPDATE users SET name = 'robert' WHERE id = 2", true),
+        ("contact", ADD_TABLE, "DELETE FROM users WHERE id = 1", true),
+        ("author", "UPDATE users SET name = upper(name)", "SELECT 1", true),
+        ("author", "INSERT INTO users VALUES (3, 'cy', 'c')", "SELECT 1", true),
+        ("author", ADD_TABLE, "UPDATE users SET id = 3 - id", false),
+        ("author", ADD_TABLE, reinsert, false),
+        ("author", "UPDATE users SET id = 3 - id", "SELECT 1", false),
+        ("contact", ADD_TABLE, swap_emails, false),
+    ] {
+        let value = if column == "author" { "2" } else { "'b'" };
+        let script = format!(
+            "a apply {ADD_TOPIC}
+             a commit INSERT INTO posts (id, {column}, topic) VALUES (1, {value}, 'x')
+             a abort
+             a withdraw
+             b publish {other}
+             a migrate
+             a publish {ADD_TOPIC}
+             a edit {later_write}
+             a commit
+             a merge aborted-migration-2{}
+             a SELECT count(*) FROM posts => {}",
+            if is_copied { "" } else { " => version" },
+            u8::from(is_copied)
+        );
+        run_scenario(FAMILY_SCHEMA, USERS, &script);
+    }
+}
+
+#[test]
+fn work_on_a_renumbered_migration_is_refused_if_the_source_of_its_table_is_rewritten() {
+    let own = "CREATE TABLE peaks (id INTEGER PRIMARY KEY, peak INTEGER); \
+        INSERT INTO peaks SELECT id, peak FROM t; DROP TABLE t";
+    for (other, result, ids) in
+        [("UPDATE t SET peak = peak * 100", " => version", "1"), (ADD_TABLE, "", "1, 2")]
+    {
+        let script = format!(
+            "a apply {own}
+             a commit INSERT INTO peaks VALUES (2, 7)
+             a abort
+             a withdraw
+             b publish {other}
+             a migrate
+             a publish {own}
+             a merge aborted-migration-2{result}
+             a SELECT id FROM peaks => {ids}"
+        );
+        run_scenario(SCHEMA, ROW, &script);
+    }
+}
+
+#[test]
+fn a_renumbered_delete_is_copied_only_if_no_added_cell_is_written() {
+    let writes = ["DELETE FROM t; INSERT INTO teams VALUES ('core')"];
+    let script = "a merge aborted-migration-2\na SELECT count(*) FROM t => 0";
+    run_renumbered(&writes, ADD_OWNER, script);
+    let script = "a commit UPDATE t SET owner = 'bob'\na merge aborted-migration-2 => version";
+    run_renumbered(&writes, ADD_OWNER, script);
+}
+
+#[test]
+fn a_later_merge_of_renumbered_work_copies_only_the_new_commits() {
+    let writes = ["INSERT INTO teams VALUES ('core'), ('web'), ('data')", SET_TEAM];
+    // `switch` applies the scenario's migrations, so `withdraw` leaves only the common one.
+    let script = "a merge aborted-migration-2
+         a push DELETE FROM teams WHERE name = 'core'
+         a withdraw
+         a withdraw
+         a switch aborted-migration-2
+         a revert HEAD
+         a commit DELETE FROM teams WHERE name = 'web'; INSERT INTO teams VALUES ('new')
+         a switch main
+         a merge aborted-migration-2
+         a merge aborted-migration-2
+         a sync
+         remote SELECT name FROM teams => data, new
+         remote SELECT team FROM t => NULL";
+    run_renumbered(&writes, ADD_OWNER, script);
+}
+
+#[test]
+fn abort_replays_a_reference_only_if_it_keeps_its_parent() {
+    let swap_emails = "UPDATE users SET email = CASE id WHEN 1 THEN 'b' ELSE 'a' END";
+    for (migration, column, value, is_replayed) in [
+        (ADD_TOPIC, "author", "2", true),
+        ("UPDATE users SET name = upper(name)", "contact", "'b'", true),
+        ("INSERT INTO users VALUES (3, 'cy', 'c')", "author", "2", true),
+        ("UPDATE users SET email = lower(email)", "contact", "'b'", true),
+        ("UPDATE users SET id = id + 1", "author", "2", false),
+        (swap_emails, "contact", "'b'", false),
+    ] {
+        let script = format!(
+            "a apply {migration}
+             a commit INSERT INTO posts (id, {column}) VALUES (1, {value})
+             a abort
+             a SELECT count(*) FROM posts => {}
+             a publish
+             a {}
+             a SELECT {column} = {value} FROM posts => 1",
+            u8::from(is_replayed),
+            if is_replayed { "sync" } else { "merge aborted-migration-2" }
+        );
+        run_scenario(FAMILY_SCHEMA, USERS, &script);
+    }
+}
+
+#[test]
+fn abort_keeps_an_update_of_a_column_whose_merge_rule_changes() {
+    let script = "a apply ALTER TABLE t ALTER peak MERGE SUM
+        a commit UPDATE t SET peak = peak + 1
+        a commit UPDATE t SET legacy = 'new'
+        a abort
+        a SELECT legacy, peak FROM t => new|3
+        a publish
+        a merge aborted-migration-2
+        a SELECT legacy, peak FROM t => new|4";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
+fn abort_skips_a_delete_that_conflicts_with_an_update_which_the_migration_hid() {
+    for migration in ["ALTER TABLE t DROP legacy", "DELETE FROM t WHERE legacy = 'new'"] {
+        let script = format!(
+            "a apply {migration}
+             a commit DELETE FROM t
+             b push UPDATE t SET legacy = 'new'
+             a pull
+             a abort
+             a sync
+             remote SELECT legacy FROM t => new"
+        );
+        run_scenario(SCHEMA, ROW, &script);
     }
 }
 

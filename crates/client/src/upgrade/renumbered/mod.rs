@@ -3,25 +3,31 @@
 //! Commits name their chain of migrations, so these cannot be merged themselves. Their net change becomes
 //! one new commit instead. That is sound only for plain edits of rows which are still as their author
 //! saw them, and for the rows of a table that the migration left empty, so everything else is refused.
-//! Each written cell counts as read.
+//! Each written cell counts as read. The new commit names the originals, so that each applies once.
 
+mod identities;
+mod originals;
+
+use std::cmp::Ordering;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitKind, History, LogTimeline, RowDelta, TableWrites,
-    WriteKind,
+    AmendmentKind, Branch, Commit, CommitContent, CommitKind, History, LogTimeline, RowDelta,
+    TableWrites, WriteKind,
 };
-use anabranch_migrate::{Dialect, MigrationFile, compute_chain_hash};
+use anabranch_migrate::{Dialect, MigrationFile, Plan, compute_chain_hash};
 use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_table::{
     ChainHash, Column, Key, Row, RowChange, RowId, Schema, SchemaVersion, Snapshot, TableId,
     TableSchema,
 };
-use anabranch_tree::Direction;
 use itertools::Itertools;
 
+use self::identities::ExpectedKeys;
+use self::originals::RemainingWork;
+use super::net_change::{commit_net_change, list_original_ids};
 use crate::commit_factory::CommitFactory;
 use crate::pending::list_pending_commits;
 use crate::sql::find_first_violation;
@@ -50,9 +56,9 @@ pub(crate) fn merge_renumbered_work(
     let branch = RenumberedBranch { history, name, source, head, version };
     let pending = list_pending_commits(history.get_nodes(), source, state, state.published.index)?;
     let commits = pending.into_iter().map(|pending| pending.commit).collect_vec();
-    // The copy is recognized by a nonce that names all of the work.
-    let nonce = commits.iter().fold(0, |nonce, commit| nonce ^ commit.nonce);
-    if branch.has_copy(nonce)? {
+    let log = branch.find_unseen_log(state)?;
+    let work = branch.find_remaining_work(&log, state, &commits)?;
+    if work.originals.is_empty() && !work.copy_ids.is_empty() {
         return Ok(Some(MergeReport::default()));
     }
     if update.get_working_set().is_dirty() || update.state.stopped_merge.is_some() {
@@ -65,27 +71,55 @@ pub(crate) fn merge_renumbered_work(
     let (rows, mut reads) = (update.get_snapshot()?, ReadLog::default());
     let mut edited = rows.clone();
     let source_schema = history.get_schema(source, source.get_version())?;
-    for (table, keys) in branch.list_written_keys(&commits)? {
-        branch.copy_changes(source_schema.require_table(table)?, keys, &mut edited, &mut reads)?;
+    branch.require_older_commits(&commits)?;
+    let (mut tables, mut expected) = (Vec::new(), ExpectedKeys::new());
+    for (table, keys) in branch.list_written_keys(&work)? {
+        let table = source_schema.require_table(table)?;
+        let changes = branch.list_changes(&work, table.id, keys)?;
+        if !changes.is_empty() {
+            branch.copy_changes(table, &changes, &mut edited, &mut reads, &mut expected)?;
+            tables.push((table, changes));
+        }
     }
+    for (table, changes) in &tables {
+        branch.check_parents((&log, &work), (table, changes), &edited, &mut expected)?;
+    }
+    branch.check_expected_keys(&log, &work.copy_ids, &expected)?;
     if let Some(violation) = find_first_violation(history.get_nodes(), &rows, &edited)? {
         return Err(branch.create_error(violation));
     }
     update.set_snapshot(&edited, &reads)?;
-    let originals =
-        commits.iter().filter(|it| it.is_visible() && it.schema_version == source.get_version());
-    let subjects = originals.filter(|it| it.has_writes() && it.amendments.is_empty());
+    let subjects = work.originals.iter();
+    let subjects = subjects.filter(|it| it.is_visible() && it.amendments.is_empty());
     let subjects =
         subjects.map(|it| format!("\n{:.100}", it.message.lines().next().unwrap_or_default()));
     let message = format!("Merge {name}\n{}", subjects.take(100).join(""));
     let factory = CommitFactory::new(update.storage.get_options());
     let content = factory.describe_commit(head, CommitKind::Regular, &message);
-    let commit = update.commit(CommitContent { nonce, ..content })?;
+    // An earlier release recognizes the copy by this nonce.
+    let nonce = commits.iter().fold(0, |nonce, commit| nonce ^ commit.nonce);
+    let ids = work.originals.iter().flat_map(list_original_ids).collect();
+    let commit = commit_net_change(update, CommitContent { nonce, ..content }, ids)?;
     Ok(Some(MergeReport {
         merged_commit_count: commit.is_some().into(),
         commit,
         ..MergeReport::default()
     }))
+}
+
+fn select_cells(row: &Row, indexes: &[usize]) -> Row {
+    indexes.iter().map(|&index| row[index].clone()).collect()
+}
+
+/// Returns whether `plan` leaves the cells of `table`, its name and the names of its columns as they are.
+fn keeps_named_cells(plan: &Plan, table: &TableSchema) -> bool {
+    let has_names = |new: &TableSchema| {
+        let has_name = |old: &Column| new.get_column(old.id).is_some_and(|it| it.name == old.name);
+        new.name == table.name && table.columns.iter().all(has_name)
+    };
+    !plan.is_refused()
+        && plan.keeps_cells(table.id)
+        && plan.schema().get_table(table.id).is_some_and(|new| has_names(new))
 }
 
 /// Returns the version at which `head` has the last migration of `source`, if that is unpublished and is
@@ -137,29 +171,13 @@ impl RenumberedBranch<'_> {
         )
     }
 
-    /// Returns whether the current branch has a commit with `nonce` since the migration.
-    fn has_copy(&self, nonce: u64) -> Result<bool> {
-        let (nodes, info) = (self.history.get_nodes(), self.head.get_version_info(self.version));
-        let first_index = info.unwrap_or_default().entry_index;
-        if self.head.find_first_held_index(nodes)? > first_index + 1 {
-            return Err(
-                self.create_error("this clone lacks the log that tells whether it has been copied")
-            );
-        }
-        let indexes =
-            first_index.max(self.head.find_first_held_index(nodes)?)..=self.head.get_tip().index;
-        for entry in self.head.read_entries(nodes, indexes, Direction::Forward)? {
-            if entry?.commits.iter().any(|accepted| accepted.commit.nonce == nonce) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+    fn create_row_error(&self, table: &TableSchema, key: &Key, problem: &str) -> Error {
+        self.create_error(format_args!("row {} of {} {problem}", table.format_key(key), table.name))
     }
 
-    /// Returns the keys that `commits` write at the last version. Fails unless the net change of those rows
-    /// shows what they did, and is all that the current branch lacks of them.
-    fn list_written_keys(&self, commits: &[Commit]) -> Result<BTreeMap<TableId, BTreeSet<Key>>> {
-        let (nodes, last) = (self.history.get_nodes(), self.source.get_version());
+    /// Fails unless the current branch has those of `commits` that write to a version before the last.
+    fn require_older_commits(&self, commits: &[Commit]) -> Result<()> {
+        let last = self.source.get_version();
         for commit in
             commits.iter().filter(|it| it.list_affected_changesets().any(|it| it.version < last))
         {
@@ -174,14 +192,31 @@ impl RenumberedBranch<'_> {
                 )));
             }
         }
+        Ok(())
+    }
+
+    /// Returns the keys that `work` writes at the last version. Fails unless the net change of those rows
+    /// shows what it did.
+    fn list_written_keys(&self, work: &RemainingWork) -> Result<BTreeMap<TableId, BTreeSet<Key>>> {
+        let (nodes, last) = (self.history.get_nodes(), self.source.get_version());
         let mut keys = BTreeMap::<_, BTreeSet<_>>::new();
         let rows = self.history.get_head(self.source)?;
-        for commit in commits {
+        let copied_rows = work.copied_branch.as_ref().map(|it| self.history.get_head(it));
+        let copied_rows = copied_rows.transpose()?;
+        for commit in &work.commits {
+            // An amendment can undo a write that is already copied.
+            let amendments = commit.amendments.iter().filter(|_| copied_rows.is_some());
+            let amended = amendments.filter(|it| it.kind != AmendmentKind::Confirm);
+            let changesets = commit.changesets.iter().chain(amended.map(|it| &it.writes));
             for (table, writes) in
-                commit.changesets.iter().filter(|it| it.version == last).flat_map(|it| &it.tables)
+                changesets.filter(|it| it.version == last).flat_map(|it| &it.tables)
             {
+                let was_empty = match &copied_rows {
+                    Some(copied_rows) => copied_rows.get_rows_tree(*table).is_empty(),
+                    None => true,
+                };
                 // Whatever the commits did with their own rows, the net change only inserts.
-                if self.history.is_base_empty(self.source, last, *table)? {
+                if was_empty && self.history.is_base_empty(self.source, last, *table)? {
                     if let Entry::Vacant(entry) = keys.entry(*table) {
                         let entries = rows.get_rows_tree(*table).scan(nodes).into_entries();
                         entry.insert(
@@ -195,8 +230,16 @@ impl RenumberedBranch<'_> {
                         .create_error(format_args!("commit {:.12} is a bulk write", commit.id())));
                 };
                 for write in writes {
-                    let is_reinserted = matches!(write.delta, RowDelta::Delete(_))
-                        && rows.get_rows_tree(*table).contains_key(nodes, &write.key)?;
+                    let has_key = |rows: &Snapshot| {
+                        rows.get_rows_tree(*table).contains_key(nodes, &write.key)
+                    };
+                    let is_reinserted = match (&write.delta, &copied_rows) {
+                        (RowDelta::Delete(_), None) => has_key(&rows)?,
+                        (RowDelta::Delete(_) | RowDelta::Insert(_), Some(copied_rows)) => {
+                            has_key(copied_rows)? && has_key(&rows)?
+                        }
+                        _ => false,
+                    };
                     if write.kind != WriteKind::Edit || is_reinserted {
                         return Err(self.create_error(format_args!(
                             "commit {:.12} changes or reuses a key, or resolves a conflict",
@@ -228,20 +271,30 @@ impl RenumberedBranch<'_> {
         let target = current.get_table(named.id).ok_or_else(create_error)?;
         let common =
             self.history.get_schema(self.source, SchemaVersion(self.source.get_version().0 - 1))?;
+        // The source's migration can have renamed the table, or filled it from others.
+        let own_plan = self.history.get_plan(self.source, self.source.get_version())?;
+        let is_input = |older: &TableSchema| {
+            let mut dependents = BTreeSet::from([older.id]);
+            own_plan.get_data_flow().add_dependent_tables(&mut dependents);
+            dependents.contains(&table.id)
+        };
+        let is_predecessor = |older: &TableSchema| older.id == table.id || older.name == table.name;
+        let inputs = common.tables.values().filter(|it| is_predecessor(it) || is_input(it));
+        let inputs = inputs.collect_vec();
         for version in (self.source.get_version().0..=current.version.0).map(SchemaVersion) {
             let plan = self.history.get_plan(self.head, version)?;
-            let id = if version < self.version {
-                common.find_table(&table.name).map(|it| it.id)
-            } else {
-                Some(target.id)
+            let is_input_preserved = |older: &TableSchema| {
+                let has_name =
+                    plan.schema().get_table(older.id).is_some_and(|it| it.name == older.name);
+                (!is_predecessor(older) || has_name && plan.preserves_rows(older.id))
+                    && (older.id == table.id || keeps_named_cells(&plan, older))
             };
-            let is_renamed =
-                |id| plan.schema().get_table(id).is_none_or(|it| it.name != table.name);
-            if version != self.version
-                && id.is_some_and(|id| {
-                    !plan.preserves_rows(id) || version < self.version && is_renamed(id)
-                })
-            {
+            let is_preserved = match version.cmp(&self.version) {
+                Ordering::Less => inputs.iter().all(|older| is_input_preserved(older)),
+                Ordering::Equal => true,
+                Ordering::Greater => plan.preserves_rows(target.id),
+            };
+            if !is_preserved {
                 return Err(create_error());
             }
         }
@@ -275,25 +328,47 @@ impl RenumberedBranch<'_> {
         }
     }
 
-    /// Applies to `edited` what the source's commits have changed in the rows `keys` of `table` since its migration.
+    /// Returns `row` of the source as it was before `work`.
+    fn get_earlier_row(&self, work: &RemainingWork, row: &RowId) -> Result<Option<Row>> {
+        let (nodes, last) = (self.history.get_nodes(), self.source.get_version());
+        let base = self.history.get_base_row(self.source, last, row)?;
+        let Some(copied) = &work.copied_branch else { return Ok(base) };
+        // The effect of a write to an older version is no part of the work.
+        if self.history.get_base_row(copied, last, row)? != base {
+            let schema = self.history.get_schema(self.source, last)?;
+            let table = schema.require_table(row.table)?;
+            return Err(self.create_row_error(table, &row.key, "has changed since"));
+        }
+        Ok(self.history.get_head(copied)?.get_row(nodes, row.table, &row.key)?)
+    }
+
+    /// Returns what `work` has changed in the rows `keys` of the source's `table`.
+    fn list_changes(
+        &self,
+        work: &RemainingWork,
+        table: TableId,
+        keys: BTreeSet<Key>,
+    ) -> Result<Vec<RowChange>> {
+        let (rows, mut changes) = (self.history.get_head(self.source)?, Vec::new());
+        for key in keys {
+            let row = RowId { table, key };
+            let before = self.get_earlier_row(work, &row)?;
+            let after = rows.get_row(self.history.get_nodes(), table, &row.key)?;
+            changes.extend((before != after).then_some(RowChange { key: row.key, before, after }));
+        }
+        Ok(changes)
+    }
+
+    /// Applies `changes` of the source's `table` to `edited`, and adds the rows that existed to `expected`.
     fn copy_changes(
         &self,
         table: &TableSchema,
-        keys: BTreeSet<Key>,
+        changes: &[RowChange],
         edited: &mut Snapshot,
         reads: &mut ReadLog,
+        expected: &mut ExpectedKeys,
     ) -> Result<()> {
-        let (nodes, last) = (self.history.get_nodes(), self.source.get_version());
-        let (rows, mut changes) = (self.history.get_head(self.source)?, Vec::new());
-        for key in keys {
-            let row = RowId { table: table.id, key };
-            let before = self.history.get_base_row(self.source, last, &row)?;
-            let after = rows.get_row(nodes, table.id, &row.key)?;
-            changes.extend((before != after).then_some(RowChange { key: row.key, before, after }));
-        }
-        if changes.is_empty() {
-            return Ok(());
-        }
+        let nodes = self.history.get_nodes();
         let schema = edited.schema.clone();
         let (target, indexes) = self.map_table(table, &schema)?;
         let referenced = schema
@@ -301,19 +376,18 @@ impl RenumberedBranch<'_> {
             .flat_map(|(_, key)| &key.parent_columns)
             .collect_vec();
         let mut copies = Vec::new();
-        for RowChange { key, before, after } in changes {
-            let create_error = |problem: &str| {
-                self.create_error(format_args!(
-                    "row {} of {} {problem}",
-                    table.format_key(&key),
-                    table.name
-                ))
-            };
+        for RowChange { key, before, after } in changes.iter().cloned() {
+            let create_error = |problem: &str| self.create_row_error(table, &key, problem);
             let current = edited.get_row(nodes, target.id, &key)?;
-            if current
-                .as_ref()
-                .map(|row| indexes.iter().map(|&index| row[index].clone()).collect_vec())
-                != before
+            // A delete also removes the cells of the columns that other migrations have added.
+            let has_unseen_cell = |row: &Row| {
+                let mut cells = target.columns.iter().zip(row).enumerate();
+                cells.any(|(index, (column, cell))| {
+                    !indexes.contains(&index) && *cell != column.absent_value
+                })
+            };
+            if current.as_ref().map(|row| select_cells(row, &indexes)) != before
+                || after.is_none() && current.as_ref().is_some_and(has_unseen_cell)
             {
                 return Err(create_error("has changed since"));
             }
@@ -334,6 +408,9 @@ impl RenumberedBranch<'_> {
             }
             if let Some(Err(error)) = copy.as_ref().map(|row| target.validate_row(row)) {
                 return Err(create_error(&format!("is invalid here: {error}")));
+            }
+            if current.is_some() {
+                expected.entry(target.id).or_default().insert(key.clone(), written.clone());
             }
             let assignment =
                 written.into_iter().filter(|column| !target.primary_key.contains(column)).collect();

@@ -15,8 +15,8 @@ A commit names the chain of migrations that it was written on, and the IDs of ta
 ## Fix
 
 `merge` copies the net change into one ordinary commit, but only where that means the same: the commits are plain edits, each written row is still as its author saw it, and no
-other migration reads or rewrites its table. Every written cell counts as read. No graft is added, so a reset leaves nothing behind. The copy has a nonce that names the
-originals, which makes a second merge a no-op; a reworded copy has changed the rows, which refuses it. In every other case the merge is refused, and `show` prints the rows to write again.
+other migration reads or rewrites its table. Every written cell counts as read. No graft is added, so a reset leaves nothing behind. The copy
+[names its originals](renumbered-work-applies-twice.md), which makes a second merge a no-op. In every other case the merge is refused, and `show` prints the rows to write again.
 
 ## Attempts that failed
 

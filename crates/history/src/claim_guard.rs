@@ -18,7 +18,7 @@ use crate::{Branch, Changeset, Commit, History, ObservedBase, Result, RowDelta, 
 pub struct ClaimGuard {
     /// The rows that the claim matched, or read by their primary keys.
     pub rows: BTreeMap<RowId, RowGuard>,
-    /// Its other reads.
+    /// Its other reads. A scan without a range stands for the log, and earlier releases ignore it.
     pub scans: BTreeMap<TableId, TableReads>,
     /// Whether it matched or wrote a synced row. If not, the remote checks the guard but does not
     /// add the commit to its log, so that polling for work leaves no trace.
@@ -85,6 +85,14 @@ impl ClaimGuard {
                 guard.scans.insert(table_id, reads);
             }
         }
+        if read_set.has_read_log
+            && let Some(table) = schema.tables.values().find(|table| !table.is_local)
+        {
+            let mut reads = ReadSet::default();
+            reads.record_whole_rows(table, &[]);
+            guard.scans.extend(reads.tables);
+            guard.scans.entry(table.id).or_default().scans.push(Scan::default());
+        }
         guard.rows.retain(|row, _| schema.get_table(row.table).is_some_and(|it| !it.is_local));
         guard.has_matched_rows = commits.iter().any(|it| !it.changesets.is_empty())
             || guard.rows.values().any(|it| it.is_matched);
@@ -100,6 +108,11 @@ impl ClaimGuard {
             }
         }
         Ok(guard)
+    }
+
+    /// Returns whether every unseen commit makes the claim stale, also one without writes.
+    pub(crate) fn has_read_log(&self) -> bool {
+        self.scans.values().flat_map(|reads| &reads.scans).any(|it| it.keys.count_ranges() == 0)
     }
 
     /// Returns the guard of a claim of release 0.1.0, which stored it in the commit's writes.

@@ -7,10 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_frontend::ColumnReads;
 use anabranch_table::{
-    ColumnId, ColumnType, IndexId, Key, KeyRange, Row, RowId, Schema, TableId, TableSchema, Value,
+    AsValueRef, ColumnId, ColumnType, IndexId, Key, KeyRange, Row, RowId, Schema, Snapshot,
+    TableId, TableSchema, Value, ValueRef,
 };
+use anabranch_tree::NodeStore;
 use serde::{Deserialize, Serialize};
 
+use crate::SqlError;
 use crate::range_set::{MAX_RANGE_COUNT, RangeSet};
 
 /// More different scans of one table than this become one scan of the whole table.
@@ -38,6 +41,17 @@ impl Scan {
     fn from_prefix(prefix: &[u8], columns: impl IntoIterator<Item = ColumnId>) -> Self {
         let mut scan = Self { columns: columns.into_iter().collect(), ..Self::default() };
         scan.keys.add_range(KeyRange::from_encoded_prefix(prefix));
+        scan
+    }
+
+    /// Returns a search for the rows whose `columns` hold `cells`.
+    fn from_cells(columns: &[ColumnId], cells: Vec<ValueRef<'_>>) -> Self {
+        let mut scan = Self::from_prefix(&[], columns.iter().copied());
+        for (&column, cell) in columns.iter().zip(cells) {
+            let mut ranges = RangeSet::default();
+            ranges.add_range(KeyRange::from_prefix([cell]));
+            scan.filters.push((column, ranges));
+        }
         scan
     }
 
@@ -133,13 +147,14 @@ impl TableReads {
 
     /// Records a search for the rows whose `columns` hold `values`.
     pub(crate) fn record_lookup(&mut self, columns: &[ColumnId], values: &[Value]) {
-        let mut scan = Scan::from_prefix(&[], columns.iter().copied());
-        for (&column, value) in columns.iter().zip(values) {
-            let mut cells = RangeSet::default();
-            cells.add_range(KeyRange::from_prefix([value]));
-            scan.filters.push((column, cells));
-        }
-        self.add_scan(scan);
+        self.add_scan(Scan::from_cells(columns, values.iter().map(Value::as_value_ref).collect()));
+    }
+
+    /// Records a dependency on every write to the rows of `table` with `keys`.
+    pub(crate) fn record_row_versions(&mut self, table: &TableSchema, keys: RangeSet) {
+        let columns = table.columns.iter().map(|column| column.id);
+        let columns = columns.filter(|id| !table.primary_key.contains(id)).collect();
+        self.add_scan(Scan { is_assignment: true, columns, keys, ..Scan::default() });
     }
 
     /// Returns the columns that the scans read in `row`.
@@ -168,6 +183,8 @@ pub struct ReadSet {
     /// Assigned cells that may have kept their values. Unlike the scans, it has no other cells and
     /// no size limit, so it is recorded only if the caller sets `Some`.
     pub assigned_cells: Option<BTreeMap<RowId, BTreeSet<ColumnId>>>,
+    /// Whether the list of commits was read, which a commit without writes extends too.
+    pub has_read_log: bool,
     /// The scans by which queries have read the last primary key column of a table, if it is an integer.
     key_scans: BTreeMap<TableId, TableReads>,
     /// The columns on which the rows that the client has received depend.
@@ -193,10 +210,72 @@ impl ReadSet {
     /// Records a dependency on every write to the rows of `table` whose primary keys start with `prefix`.
     /// It reveals no cell, so a claim checks it, but no later statement counts it as a read of a cell.
     pub fn record_row_versions(&mut self, table: &TableSchema, prefix: &[u8]) {
-        let columns = table.columns.iter().map(|column| column.id);
-        let columns = columns.filter(|id| !table.primary_key.contains(id));
-        let scan = Scan { is_assignment: true, ..Scan::from_prefix(prefix, columns) };
-        self.tables.entry(table.id).or_default().add_scan(scan);
+        let keys = Scan::from_prefix(prefix, []).keys;
+        self.tables.entry(table.id).or_default().record_row_versions(table, keys);
+    }
+
+    /// Records what the constraints read when the row `key` of `table` changes from `before` to `after`.
+    /// The merge repeats those checks, but not for a write that fails or is rolled back.
+    pub(crate) fn record_constraint_checks(
+        &mut self,
+        schema: &Schema,
+        table: &TableSchema,
+        key: &Key,
+        (before, after): (Option<&Row>, Option<&Row>),
+    ) {
+        self.record_row_versions(table, key);
+        let mut record_search = |row: Option<&Row>, own: &[ColumnId], other, columns: &[_]| {
+            if table.has_changed_cells(own, before, after)
+                && let Some(cells) = row.and_then(|row| table.select_non_null_cells(own, row))
+            {
+                let scan = match schema.get_table(other) {
+                    Some(other) if other.primary_key == columns => {
+                        Scan::from_prefix(&Key::from_values(cells), [])
+                    }
+                    _ => Scan::from_cells(columns, cells),
+                };
+                let reads = self.tables.entry(other).or_default();
+                reads.add_scan(Scan { is_assignment: true, ..scan });
+            }
+        };
+        for index in table.indexes.iter().filter(|index| index.is_unique) {
+            record_search(after, &index.columns, table.id, &index.columns);
+        }
+        for key in &table.foreign_keys {
+            record_search(after, &key.columns, key.parent_table, &key.parent_columns);
+        }
+        for (child, key) in schema.list_references_to(table.id) {
+            record_search(before, &key.parent_columns, child.id, &key.columns);
+        }
+    }
+
+    /// Must precede a rollback from `current` to `saved`. The client has learned that the writes in
+    /// between pass their constraints.
+    pub fn record_rollback(
+        &mut self,
+        nodes: &NodeStore,
+        saved: &Snapshot,
+        current: &Snapshot,
+    ) -> Result<(), SqlError> {
+        let schema = &saved.schema;
+        for table in schema.tables.values() {
+            let is_comparable = current.schema.get_table(table.id) == Some(table);
+            let changes = is_comparable.then(|| saved.diff_table(nodes, table, current));
+            let changes = changes.into_iter().flatten().take(MAX_RANGE_COUNT + 1);
+            let changes = changes.collect::<Result<Vec<_>, _>>()?;
+            if is_comparable && changes.len() <= MAX_RANGE_COUNT {
+                for change in &changes {
+                    let rows = (change.before.as_ref(), change.after.as_ref());
+                    self.record_constraint_checks(schema, table, &change.key, rows);
+                }
+                continue;
+            }
+            let parents = table.foreign_keys.iter().map(|key| key.parent_table);
+            let children = schema.list_references_to(table.id).map(|(child, _)| child);
+            let related = parents.filter_map(|id| schema.get_table(id)).chain(children);
+            related.chain([table]).for_each(|it| self.record_row_versions(it, &[]));
+        }
+        Ok(())
     }
 
     /// Records that the client receives rows that depend on `columns`.
@@ -241,6 +320,7 @@ impl ReadSet {
 
     /// Adds the reads of `other`.
     pub(crate) fn merge(&mut self, other: Self) {
+        self.has_read_log |= other.has_read_log;
         self.returned_columns.extend(other.returned_columns);
         for (table, added) in other.key_scans {
             let reads = self.key_scans.entry(table).or_default();

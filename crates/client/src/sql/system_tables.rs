@@ -36,6 +36,9 @@ struct SystemTable {
 const STATUS_TABLE: &str = "anabranch_status";
 /// The column of [`STATUS_TABLE`] that is computed only for statements that read it.
 const ROOT_HASH_COLUMN_INDEX: usize = 4;
+/// The index of `commit_count` in [`STATUS_TABLE`] and in `anabranch_branches`.
+const STATUS_COUNT_COLUMN_INDEX: usize = 7;
+const BRANCH_COUNT_COLUMN_INDEX: usize = 3;
 
 const COMMIT_COLUMNS: Columns =
     &[("commit_id", Text), ("author", Text), ("time", Timestamp), ("message", Text)];
@@ -161,6 +164,8 @@ pub(super) fn register_system_tables(
                 Ok(Box::new(rows.map(|row| row.map_err(wrap_error))))
             }),
             list_reads: match name {
+                STATUS_TABLE => Some(list_status_reads),
+                "anabranch_branches" => Some(list_branch_reads),
                 "anabranch_log" => Some(list_log_reads),
                 "anabranch_diff" => Some(list_diff_reads),
                 "anabranch_history" => Some(list_history_reads),
@@ -176,17 +181,45 @@ fn uses_cells(used: UsedColumns, first_index: usize) -> bool {
     (end_index - 2..end_index).any(|index| used.contains(index))
 }
 
-/// A commit to any synced table extends the log.
-fn list_log_reads(rows: &Snapshot, _: &[Value], _: UsedColumns) -> ReadSet {
+/// Returns a dependency on every write to a synced table.
+fn list_synced_reads(rows: &Snapshot) -> ReadSet {
     let mut reads = ReadSet::default();
     let tables = rows.schema.tables.values().filter(|table| !table.is_local);
     tables.for_each(|table| reads.record_row_versions(table, &[]));
     reads
 }
 
+fn list_log_reads(rows: &Snapshot, _: &[Value], _: UsedColumns) -> ReadSet {
+    let mut reads = list_synced_reads(rows);
+    reads.has_read_log = true;
+    reads
+}
+
+fn list_status_reads(rows: &Snapshot, arguments: &[Value], used: UsedColumns) -> ReadSet {
+    if used.contains(STATUS_COUNT_COLUMN_INDEX) {
+        list_log_reads(rows, arguments, used)
+    } else if used.contains(ROOT_HASH_COLUMN_INDEX) {
+        list_synced_reads(rows)
+    } else {
+        ReadSet::default()
+    }
+}
+
+fn list_branch_reads(rows: &Snapshot, arguments: &[Value], used: UsedColumns) -> ReadSet {
+    match used.contains(BRANCH_COUNT_COLUMN_INDEX) {
+        true => list_log_reads(rows, arguments, used),
+        false => ReadSet::default(),
+    }
+}
+
 fn list_diff_reads(rows: &Snapshot, arguments: &[Value], used: UsedColumns) -> ReadSet {
-    let (mut reads, name) = (ReadSet::default(), convert_to_text(&arguments[0]));
-    let tables = match name {
+    // Each commit moves `HEAD~1`, whichever tables it writes.
+    let mut revisions = arguments[1..].iter().filter_map(convert_to_text);
+    let mut reads = match revisions.any(|revision| revision.contains(['~', '^'])) {
+        true => list_log_reads(rows, arguments, used),
+        false => ReadSet::default(),
+    };
+    let tables = match convert_to_text(&arguments[0]) {
         Some(name) => Vec::from_iter(rows.schema.find_table(&name)),
         None => rows.schema.tables.values().filter(|table| !table.is_local).collect(),
     };

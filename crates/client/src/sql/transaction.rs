@@ -44,6 +44,8 @@ pub(crate) struct OpenTransaction {
     concurrent_changes: Option<Arc<ConcurrentChanges>>,
     /// The functions that have taken effect in it, and would have another effect if they ran again.
     pub applied_calls: Vec<&'static str>,
+    /// The last commit that `anabranch_commit` has made in it.
+    pub explicit_commit: Option<CommitId>,
     /// Whether a statement has read or written `rows`.
     pub is_used: bool,
     /// Whether any write of another transaction conflicts with a write of this one.
@@ -113,6 +115,7 @@ impl OpenTransaction {
             interrupt: InterruptHandle::default(),
             concurrent_changes: None,
             applied_calls: Vec::new(),
+            explicit_commit: None,
             is_used: false,
             is_serializable: false,
             is_fork: false,
@@ -388,6 +391,13 @@ impl OpenTransaction {
         let index = self.find_savepoint(name)?;
         self.savepoints.truncate(index + 1);
         let Savepoint { start, snapshot, reads, unchanged_row_count, .. } = &self.savepoints[index];
+        if let Some(read_set) = &mut self.rows.read_set {
+            read_set.record_rollback(
+                self.start.stores.get_nodes(),
+                snapshot,
+                &self.rows.snapshot,
+            )?;
+        }
         self.claim_result.clone_from(&self.savepoints[index].claim_result);
         if let Some(unchanged) = &mut self.rows.unchanged_rows {
             unchanged.rows.truncate(*unchanged_row_count);

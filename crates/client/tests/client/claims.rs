@@ -415,3 +415,92 @@ fn claim_guards_the_cells_by_which_a_constraint_skips_or_replaces_a_row() {
         assert_eq!(format!("{outcome}: {rows}"), expected, "{missed}: {claim}");
     }
 }
+
+#[test]
+fn claim_guards_the_constraints_of_a_write_that_fails_or_is_rolled_back() {
+    let schema = "CREATE TABLE teams (id INTEGER PRIMARY KEY, code TEXT UNIQUE, size INTEGER MERGE SUM,
+            capacity INTEGER, CHECK (size <= capacity), UNIQUE (id, capacity));
+        CREATE TABLE members (id INTEGER PRIMARY KEY, code TEXT REFERENCES teams (code), seat INTEGER,
+            UNIQUE (code, seat));
+        CREATE TABLE attempts (id INTEGER PRIMARY KEY)";
+    let rows = "INSERT INTO teams VALUES (1, 'a', 5, 5), (2, 'b', 0, 5);
+        INSERT INTO members VALUES (1, 'a', 1), (2, 'a', 2)";
+    let unrelated =
+        "INSERT INTO teams VALUES (9, 'z', 0, 1); INSERT INTO members VALUES (9, 'z', 9)";
+    for (attempt, succeeds, missed) in [
+        (
+            "UPDATE teams SET size = size + 1 WHERE id = 1",
+            false,
+            "UPDATE teams SET size = size - 1 WHERE id = 1",
+        ),
+        (
+            "UPDATE members SET seat = 1 WHERE id = 2",
+            false,
+            "UPDATE members SET code = 'b' WHERE id = 2",
+        ),
+        (
+            "INSERT INTO members VALUES (3, 'c', 1)",
+            false,
+            "UPDATE teams SET code = 'c' WHERE id = 2",
+        ),
+        ("DELETE FROM teams WHERE id = 1", false, "UPDATE members SET code = 'b'"),
+        (
+            "UPDATE teams SET size = size + 1 WHERE id = 2",
+            true,
+            "UPDATE teams SET capacity = 0 WHERE id = 2",
+        ),
+        (
+            "INSERT INTO members VALUES (3, 'a', 3)",
+            true,
+            "UPDATE members SET seat = 3 WHERE id = 2",
+        ),
+        ("INSERT INTO members VALUES (3, 'b', 3)", true, "DELETE FROM teams WHERE id = 2"),
+        ("DELETE FROM teams WHERE id = 2", true, "INSERT INTO members VALUES (3, 'b', 3)"),
+    ] {
+        let remote = Remote::start(&[schema], rows);
+        let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+        for (index, (sql, is_stale)) in [(unrelated, false), (missed, true)].into_iter().enumerate()
+        {
+            other.commit_sql(sql);
+            other.sync();
+            let mut connection = clone.connect_sql().unwrap();
+            connection.query("BEGIN", &[]).unwrap();
+            connection.query("SAVEPOINT attempt", &[]).unwrap();
+            assert_eq!(connection.query(attempt, &[]).is_ok(), succeeds, "{attempt}");
+            connection.query("ROLLBACK TO attempt", &[]).unwrap();
+            connection.query(&format!("INSERT INTO attempts VALUES ({index})"), &[]).unwrap();
+            let result = connection.commit_as_claim("claim");
+            assert_eq!(
+                matches!(result, Err(Error::ClaimStale(_))),
+                is_stale,
+                "{attempt} after {sql}"
+            );
+        }
+        assert_converged(&remote, &[&other, &clone]);
+        assert_eq!(other.query("SELECT id FROM attempts"), "0", "{attempt}");
+    }
+}
+
+#[test]
+fn claim_that_counts_commits_is_stale_after_one_without_writes() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)";
+    let remote = Remote::start(&[schema], "INSERT INTO t VALUES (1, 0), (2, 0)");
+    let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+    for (query, expected) in [
+        ("SELECT count(*) FROM anabranch_log", 1),
+        ("SELECT commit_count FROM anabranch_status", 1),
+        ("SELECT commit_count FROM anabranch_branches", 1),
+        ("SELECT count(*) FROM anabranch_diff('t', 'HEAD~1', 'HEAD')", 1),
+        ("SELECT root_hash, schema_version FROM anabranch_status", 0),
+        ("SELECT name FROM anabranch_branches", 0),
+    ] {
+        clone.sync();
+        // The clone's own commits, pushed or not, are no unseen ones.
+        clone.claim("UPDATE t SET n = n + 1 WHERE id = 1").unwrap();
+        clone.commit_sql("UPDATE t SET n = n + 1 WHERE id = 1");
+        let claim = format!("{query}; UPDATE t SET n = n + 1 WHERE id = 1");
+        assert_eq!(clone.claim(&claim).unwrap().rerun_count, 0, "{query}");
+        assert!(other.claim("UPDATE t SET n = 0 WHERE id = 2").unwrap().commit.is_some());
+        assert_eq!(clone.claim(&claim).unwrap().rerun_count, expected, "{query}");
+    }
+}

@@ -223,7 +223,8 @@ impl Executor<'_> {
         values: impl IntoIterator<Item = Value>,
     ) -> Result<Row, SqlError> {
         let mut after = before.clone();
-        assign_cells(&self.plan.table, &mut after, columns, values)?;
+        assign_cells(&self.plan.table, &mut after, columns, values)
+            .inspect_err(|_| self.writer.reads.record_failed_update(&self.plan.table, key))?;
         let unchanged = columns.iter().copied().filter(|&index| before[index] == after[index]);
         self.writer.reads.record_unchanged_cells(&self.plan.table, key, unchanged);
         // No scan reads a counter that is assigned without being named.

@@ -397,6 +397,7 @@ impl RowWriter<'_> {
                 if let Some(violation) =
                     find_violations(nodes, &end, table, &batch)?.into_iter().next()
                 {
+                    self.reads.record_violation(&end, &violation)?;
                     return Err(violation.into());
                 }
             }

@@ -2,9 +2,12 @@
 //! changes after an earlier statement of its transaction has read them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::sync::Arc;
 
 use anabranch_table::{
-    ColumnId, IndexId, Key, KeyRange, Row, RowId, TableId, TableSchema, Value, ValueRef,
+    ColumnId, IndexId, Key, KeyRange, Row, RowId, Schema, Snapshot, TableId, TableSchema, Value,
+    ValueRef, Violation,
 };
 use anabranch_tree::NodeStore;
 
@@ -13,6 +16,24 @@ use crate::sqlite::Context;
 use crate::{
     RangeSet, ReadColumns, ReadLog, ReadSet, Scan, SqlError, TableReads, Transaction, UnchangedRows,
 };
+
+/// The keys that a statement has written. If it fails, the merge has no write to check, although
+/// those rows have led to the failure. So the keys that remain at the drop count as read.
+struct WrittenKeys {
+    context: Context,
+    schema: Arc<Schema>,
+    tables: BTreeMap<TableId, RangeSet>,
+}
+
+impl Drop for WrittenKeys {
+    fn drop(&mut self) {
+        for (id, keys) in take(&mut self.tables) {
+            if let Some(table) = self.schema.get_table(id) {
+                self.context.record_reads(id, |reads| reads.record_row_versions(table, keys));
+            }
+        }
+    }
+}
 
 pub(super) struct ReadTracker<'a> {
     context: &'a Context,
@@ -26,7 +47,7 @@ pub(super) struct ReadTracker<'a> {
     removed_rows: BTreeMap<TableId, TableReads>,
     /// What was read of each row that the statement has matched.
     pub(super) log: ReadLog,
-    written_keys: BTreeMap<TableId, RangeSet>,
+    written_keys: WrittenKeys,
     /// The additions to [`Transaction::unchanged_rows`].
     unchanged_rows: Vec<RowId>,
 }
@@ -44,17 +65,44 @@ impl<'a> ReadTracker<'a> {
             earlier_reads: transaction.read_set.as_ref(),
             removed_rows: BTreeMap::new(),
             log: ReadLog::default(),
-            written_keys: BTreeMap::new(),
+            written_keys: WrittenKeys {
+                context: context.clone(),
+                schema: transaction.snapshot.schema.clone(),
+                tables: BTreeMap::new(),
+            },
             unchanged_rows: Vec::new(),
         }
     }
 
     /// Ends a statement that succeeded, and returns [`Self::log`] and [`Self::unchanged_rows`].
-    pub(super) fn finish_statement(self) -> (ReadLog, Vec<RowId>) {
-        for (table, keys) in self.written_keys {
+    pub(super) fn finish_statement(mut self) -> (ReadLog, Vec<RowId>) {
+        for (table, keys) in take(&mut self.written_keys.tables) {
             self.context.record_reads(table, |reads| reads.written_keys = keys);
         }
         (self.log, self.unchanged_rows)
+    }
+
+    /// Records that the update of the row `key` has failed. Any of its cells can have caused that.
+    pub(super) fn record_failed_update(&self, table: &TableSchema, key: &Key) {
+        if let Some(reads) = &mut self.context.lock().scope.read_set {
+            reads.record_row_versions(table, key);
+        }
+    }
+
+    /// Records the searches that have found `violation` in `end`, the rows after the statement.
+    pub(super) fn record_violation(
+        &self,
+        end: &Snapshot,
+        violation: &Violation,
+    ) -> Result<(), SqlError> {
+        for RowId { table, key } in &violation.rows {
+            let row = end.get_row(self.nodes, *table, key)?;
+            let table = end.schema.require_table(*table)?;
+            if let Some(reads) = &mut self.context.lock().scope.read_set {
+                reads.record_constraint_checks(&end.schema, table, key, (None, row.as_ref()));
+            }
+        }
+        Ok(())
     }
 
     /// Records a search for the entries of `index` that start with `cells`.
@@ -177,7 +225,7 @@ impl<'a> ReadTracker<'a> {
                 self.removed_rows.entry(table.id).or_default().record_row(key, columns.clone());
             }
         }
-        let written_keys = self.written_keys.entry(table.id).or_default();
+        let written_keys = self.written_keys.tables.entry(table.id).or_default();
         let is_written = written_keys.contains_key(key)
             || earlier_reads.is_some_and(|it| it.written_keys.contains_key(key));
         written_keys.add_range(KeyRange::from_encoded_prefix(key));

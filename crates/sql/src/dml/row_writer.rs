@@ -338,13 +338,14 @@ impl<'a> RowWriter<'a> {
         {
             return Err(create_content_key_error(table, index, &before[index], &after[index]));
         }
-        if !self.check_not_null(table, &mut after, policy)? {
+        let record_failure = |_: &SqlError| self.reads.record_failed_update(table, &key);
+        if !self.check_not_null(table, &mut after, policy).inspect_err(record_failure)? {
             return Ok(None);
         }
         let is_moved = table.has_changed_cells(&table.primary_key, Some(&before), Some(&after));
         let new_key = if is_moved { table.encode_key(&after) } else { key.clone() };
         // If a constraint skips this row or deletes another, its cells in this row have decided that.
-        if !self.check_row(table, &new_key, &after, policy)? {
+        if !self.check_row(table, &new_key, &after, policy).inspect_err(record_failure)? {
             let violations = find_row_violations(table, &new_key, &after)?;
             let names = Vec::from_iter(violations.iter().flat_map(|it| &it.columns));
             let columns = table.columns.iter().filter(|column| names.contains(&&column.name));

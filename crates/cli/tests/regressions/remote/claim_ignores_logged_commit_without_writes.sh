@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A claim that has read anabranch_log is stale after any commit, also after a claim that matched a row and changed none.
-# Cause: a guard has only rows and key ranges, which a commit without writes does not touch.
 # CONTROL=1 pulls before the claim.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, status TEXT)" "INSERT INTO issues VALUES (1, 'open'), (2, 'open')" a b

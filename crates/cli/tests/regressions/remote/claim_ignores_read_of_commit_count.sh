@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A claim that has read anabranch_status.root_hash or commit_count is stale after a commit that writes a row.
 # Promise (claims): a claim takes effect only if everything that it read is current, apart from local tables.
-# Cause: `list_reads` is `None` for anabranch_status and anabranch_branches. CONTROL=1 pulls before the claim.
+# CONTROL=1 pulls before the claim.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, status TEXT)" "INSERT INTO issues VALUES (1, 'open'), (2, 'open')" a b
 root_hash=$(query_rows a "SELECT root_hash FROM anabranch_status")

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A claim that catches a violation with a savepoint is stale if the remote has changed the cells of that CHECK, or deleted the
 # child that has prevented its delete.
-# Cause: a failing CHECK, and the search for the children of a failing delete, add nothing to the transaction's read set.
 # CONTROL=1 also reads those rows with a query.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE teams (id INTEGER PRIMARY KEY, member_count INTEGER, capacity INTEGER, CHECK (member_count <= capacity));

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A claim is acknowledged only if everything that it read is current. A foreign key violation that it catches with a savepoint has read
 # that the parent is absent, so the claim is stale if the remote has that parent.
-# Cause: the lookup of the parent is not added to the transaction's read set.
 # CONTROL=1 also looks for the parent with a query.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY); CREATE TABLE comments (id INTEGER PRIMARY KEY, issue_id INTEGER REFERENCES issues (id));

@@ -45,7 +45,7 @@ pub(super) fn check_claim(
     if conflicts.iter().any(|conflict| conflict.kind == ConflictKind::Claim) {
         conflicts.retain(|conflict| conflict.kind == ConflictKind::Claim);
     } else if conflicts.is_empty() && !guard.scans.is_empty() {
-        conflicts.extend(scans::find_stale_scan(rows, entry, &claim, &guard.scans)?);
+        conflicts.extend(scans::find_stale_scan(rows, entry, &claim, guard)?);
     }
     Ok(conflicts)
 }

@@ -16,19 +16,20 @@ use crate::effect::TreeEffect;
 use crate::history::get_table;
 use crate::merge::row::RowMerger;
 use crate::stamp::Stamp;
-use crate::{Conflict, ConflictKind, Entry, Result, RowDelta, TableWrites};
+use crate::{ClaimGuard, Conflict, ConflictKind, Entry, Result, RowDelta, TableWrites};
 
 /// A claim with scans that has missed more than either amount is stale without a check.
 const MAX_MISSED_COMMIT_COUNT: u64 = 1024;
 const MAX_MISSED_BYTE_COUNT: usize = 1 << 20;
 
-/// Returns a reason why one of `scans` is stale. `claim` is a commit of `incoming`.
+/// Returns a reason why one of the scans of `guard` is stale. `claim` is a commit of `incoming`.
 pub(super) fn find_stale_scan(
     rows: &RowMerger,
     incoming: &Entry,
     claim: &Stamp,
-    scans: &BTreeMap<TableId, TableReads>,
+    guard: &ClaimGuard,
 ) -> Result<Option<Conflict>> {
+    let scans = &guard.scans;
     let (nodes, branch, version) = (rows.reader.nodes, rows.reader.branch, rows.version);
     let report_unchecked = |reason: &str| {
         let (kind, message) =
@@ -66,6 +67,9 @@ pub(super) fn find_stale_scan(
         position = entry.first_position;
     }
     missed.add_entry(incoming, claim);
+    if missed.has_unseen_commits && guard.has_read_log() {
+        return report_unchecked("all commits of the log that the claim read");
+    }
 
     let head = rows.history.get_head_at(branch, version)?;
     for (&table_id, changes) in &missed.tables {
@@ -99,6 +103,7 @@ struct MissedChanges {
     version: SchemaVersion,
     /// One element for each scanned table.
     tables: BTreeMap<TableId, TableChanges>,
+    has_unseen_commits: bool,
     has_own_older_writes: bool,
     has_unseen_older_writes: bool,
 }
@@ -123,6 +128,7 @@ impl MissedChanges {
             entry.list_stamped_commits().filter(|(it, _)| it.position < claim.position)
         {
             let is_own = claim.descends_from(&stamp);
+            self.has_unseen_commits |= !is_own && commit.is_visible();
             for changeset in commit.list_affected_changesets() {
                 has_unseen_writes |= !is_own;
                 if changeset.version < self.version {

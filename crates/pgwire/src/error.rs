@@ -155,6 +155,17 @@ impl WireError {
             .with_hint("repeat only the statements after that COMMIT")
     }
 
+    /// Keeps this error from implying the rollback of a write that the remote has committed.
+    pub fn follow_remote_write(self) -> Self {
+        if self.sqlstate == sqlstate::TRANSACTION_RESOLUTION_UNKNOWN {
+            return self;
+        }
+        let message =
+            format!("the remote committed a write, but what followed failed: {}", self.message);
+        Self::new(sqlstate::TRANSACTION_RESOLUTION_UNKNOWN, message)
+            .with_hint("repeat only the statements after that write")
+    }
+
     /// Returns the error for a result that cannot be kept, from a statement that `commits` by itself or not.
     pub fn explain_spool_failure(self, commits: bool) -> Self {
         let directory = std::env::temp_dir();

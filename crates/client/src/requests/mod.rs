@@ -22,6 +22,8 @@ use crate::{Reservation, SyncReport};
 pub(crate) struct ScriptTarget {
     pub version: (SchemaVersion, ChainHash),
     pub branch_name: Option<String>,
+    /// Whether the clone also pulls after a script that succeeds without a change.
+    pub requires_pull: bool,
 }
 
 /// The number of requests that a clone can make at a time. The remote keeps a record for each slot.

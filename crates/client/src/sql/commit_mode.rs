@@ -12,7 +12,7 @@ use super::{Connection, ScriptOptions};
 use crate::commit::{check_message_length, commit_workspace};
 use crate::commit_factory::CommitFactory;
 use crate::sync::{pull_without_report, sync_transaction};
-use crate::{Error, Result};
+use crate::{CommitId, Error, Result};
 
 pub(super) const MODE_SETTING: &str = "commit_mode";
 pub(super) const MESSAGE_SETTING: &str = "commit_message";
@@ -168,23 +168,35 @@ impl Connection {
                 let factory = CommitFactory::new(self.storage.get_options());
                 let commit =
                     transaction.change_workspace(|it| commit_workspace(&factory, it, &message))?;
-                let branch_name = transaction.get_workspace().state.branch_name.clone();
-                transaction.commit()?;
-                self.version = version;
-                let result = sync_transaction(&self.storage, &self.connections, &branch_name);
-                result.map(drop).map_err(|error| {
-                    let commit = commit.map(|id| format!(" as {id:.12}")).unwrap_or_default();
-                    Error::refuse_with_hint(
-                        ErrorCode::InDoubt,
-                        format!(
-                            "the transaction was committed{commit}, but the sync failed: {error}"
-                        ),
-                        "do not repeat the transaction; run `SELECT anabranch_sync()`",
-                    )
-                })
+                self.commit_and_sync(transaction, commit)
+            }
+            (mode, None) if mode != CommitMode::Manual && transaction.explicit_commit.is_some() => {
+                let commit = transaction.explicit_commit;
+                self.commit_and_sync(transaction, commit)
             }
             _ => transaction.commit().map(|()| self.version = version),
         }
+    }
+
+    /// Stores `transaction`, which has made `commit`, and syncs.
+    fn commit_and_sync(
+        &mut self,
+        transaction: OpenTransaction,
+        commit: Option<CommitId>,
+    ) -> Result<()> {
+        let version = transaction.get_version();
+        let branch_name = transaction.get_workspace().state.branch_name.clone();
+        transaction.commit()?;
+        self.version = version;
+        let result = sync_transaction(&self.storage, &self.connections, &branch_name);
+        result.map(drop).map_err(|error| {
+            let commit = commit.map(|id| format!(" as {id:.12}")).unwrap_or_default();
+            Error::refuse_with_hint(
+                ErrorCode::InDoubt,
+                format!("the transaction was committed{commit}, but the sync failed: {error}"),
+                "do not repeat the transaction; run `SELECT anabranch_sync()`",
+            )
+        })
     }
 
     /// Returns an error that advises a retry only if the claim is discarded, and then pulls for that retry.

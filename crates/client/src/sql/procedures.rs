@@ -208,13 +208,11 @@ impl Connection {
         let value = match (call.procedure.action, &mut self.transaction) {
             (Action::Commit, Some(transaction)) => {
                 let message = arguments.require_text(0)?;
-                convert_commit(transaction.change_workspace(|workspace| {
-                    commit_workspace(
-                        &CommitFactory::new(self.storage.get_options()),
-                        workspace,
-                        message,
-                    )
-                })?)
+                let factory = CommitFactory::new(self.storage.get_options());
+                let commit =
+                    transaction.change_workspace(|it| commit_workspace(&factory, it, message))?;
+                transaction.explicit_commit = commit.or(transaction.explicit_commit);
+                convert_commit(commit)
             }
             (Action::Run(body) | Action::ChangeVersion(body), Some(transaction)) if !was_used => {
                 let name = call.procedure.name;

@@ -5,7 +5,7 @@ use anabranch_protocol::MAX_SCRIPT_MESSAGE_LENGTH;
 use anabranch_sql::{RowSink, Script, ScriptStatement, Statement, StatementKind};
 use anabranch_table::Value;
 
-use super::{Connection, ScriptOptions, ScriptReport};
+use super::{CommitMode, Connection, ScriptOptions, ScriptReport};
 use crate::requests::{FinishedScript, ScriptTarget};
 use crate::sync::run_scripts;
 use crate::{Error, Result};
@@ -55,7 +55,11 @@ impl Connection {
             let parameters = self.bind_parameters(statement, options)?.into_owned();
             script.statements.push(ScriptStatement::new(statement, parameters)?);
         }
-        let target = ScriptTarget { version: self.version, branch_name: self.branch_name.clone() };
+        let target = ScriptTarget {
+            version: self.version,
+            branch_name: self.branch_name.clone(),
+            requires_pull: self.get_commit_mode() == CommitMode::Remote,
+        };
         let (storage, connections) = (&self.storage, &self.connections);
         let reservation = storage.reserve_outcome()?;
         let result = connections.get_script_queue().run_script(

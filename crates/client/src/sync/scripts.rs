@@ -141,10 +141,11 @@ impl RequestRun {
                     outcomes.iter().flatten().filter(|(_, commit)| commit.is_some()).count();
                 // A script that assigns the remote's current values makes no commit, but the clone may
                 // have older ones.
-                let has_changed_rows =
-                    outcomes.iter().flatten().any(|(output, _)| output.changed_row_count > 0);
+                let requires_pull = outcomes.iter().flatten().any(|(output, _)| {
+                    output.changed_row_count > 0 || self.batch.target.requires_pull
+                });
                 // A caller that waits for the next commit after a failure must not miss one.
-                if count > 0 || has_changed_rows {
+                if count > 0 || requires_pull {
                     pull(exchange, &reply)?;
                 }
                 let pulled_count = &mut exchange.report.pulled_commit_count;

@@ -161,7 +161,7 @@ fn convert_ambiguity(ParameterAmbiguity { message, hint }: ParameterAmbiguity) -
 }
 
 /// Returns the statement of `command`, if it only reads rows.
-fn get_plain_query(command: &Command) -> Option<&Statement> {
+pub(super) fn get_plain_query(command: &Command) -> Option<&Statement> {
     let statement = command.get_statement()?;
     let is_plain = !has_side_effects(statement) && !statement.locks_rows();
     (*statement.kind() == StatementKind::Query && is_plain).then_some(statement)
@@ -376,6 +376,7 @@ impl Session<'_> {
     /// Begins the implicit transaction that `command` needs unless it is alone in its request. Returns
     /// whether that has taken the clone's lock.
     fn begin_pipeline(&mut self, command: &Command) -> Result<bool> {
+        self.end_snapshot_before(command)?;
         if self.executor.connection.get_transaction_status() != TransactionStatus::Idle {
             return Ok(false);
         }
@@ -460,6 +461,14 @@ impl Session<'_> {
     fn finish_portal(&mut self, name: &str, tag: String) -> Result<()> {
         if let Some(portal) = self.portals.get_mut(name) {
             portal.state = PortalState::Finished;
+        }
+        // psycopg drops the SQLSTATE of an error that follows the last `CommandComplete` of a pipeline.
+        if self.is_transaction_implicit {
+            self.registration.peer.end_statement();
+            self.wait_for_request()?;
+            if matches!(self.transport.peek()?, Request::Sync(_)) {
+                self.end_implicit_transaction()?;
+            }
         }
         self.transport.send(&CommandComplete::new(tag))
     }

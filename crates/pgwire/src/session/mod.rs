@@ -26,7 +26,7 @@ use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 
 use self::commit_settings::{CommitDefaults, set_connection_setting};
 use self::cursors::Cursor;
-use self::extended::{Portal, PreparedStatement};
+use self::extended::{Portal, PreparedStatement, get_plain_query};
 use self::suspended::{SuspendedResult, create_spool};
 use crate::catalog::{Identity, register_catalog};
 use crate::command::{Command, CursorCommand, parse_commands};
@@ -61,6 +61,8 @@ pub(crate) struct Session<'a> {
     outdated_version: Option<SchemaVersion>,
     /// Whether the server, not the client, began the open transaction.
     is_transaction_implicit: bool,
+    /// Whether that transaction only gives one snapshot to the queries between remote writes.
+    is_snapshot_only: bool,
     /// Set while that transaction holds the clone's lock only in case `Sync` follows by this time.
     lock_deadline: Option<Instant>,
     /// Whether a message of the extended protocol failed, so that all up to `Sync` are ignored.
@@ -126,6 +128,7 @@ impl<'a> Session<'a> {
             cursors: HashMap::new(),
             outdated_version: None,
             is_transaction_implicit: false,
+            is_snapshot_only: false,
             lock_deadline: None,
             is_awaiting_sync: false,
             has_committed: false,
@@ -192,6 +195,10 @@ impl<'a> Session<'a> {
     /// Sends the error of `result` and fails the transaction. Only a fatal error is returned.
     fn report_error(&mut self, result: Result<()>) -> Result<()> {
         self.collect_receipt(result.is_ok());
+        let result = result.map_err(|error| match self.has_remote_write && !error.is_fatal {
+            true => error.follow_remote_write(),
+            false => error,
+        });
         match result {
             // A pool that does not check its connections would otherwise keep this one forever.
             Err(error) if error.is_outdated_connection && self.record_outdated_version() => {
@@ -300,7 +307,10 @@ impl<'a> Session<'a> {
         let connection = &self.executor.connection;
         let is_remote_write =
             command.get_statement().is_some_and(|it| connection.is_remote_write(it));
-        let is_independent = connection.get_commit_mode() == CommitMode::Remote
+        let is_remote = connection.get_commit_mode() == CommitMode::Remote;
+        let is_snapshot_only = is_remote && get_plain_query(command).is_some();
+        let is_independent = is_remote
+            && !is_snapshot_only
             && !matches!(command, Command::SetTransaction(_))
             && !(is_remote_write && (has_dependents || self.has_remote_write));
         if !needs_transaction
@@ -312,7 +322,7 @@ impl<'a> Session<'a> {
         // A cancel request or the timeout can end the wait for the lock.
         self.begin_statement(command)?;
         let connection = &mut self.executor.connection;
-        if is_exclusive {
+        if is_exclusive && !is_snapshot_only {
             if connection.get_commit_mode() == CommitMode::Claim {
                 self.claim_call = self.repository.begin_call();
             }
@@ -321,13 +331,27 @@ impl<'a> Session<'a> {
         } else {
             connection.query("BEGIN", &[])?;
         }
-        self.is_transaction_implicit = true;
+        (self.is_transaction_implicit, self.is_snapshot_only) = (true, is_snapshot_only);
         Ok(true)
+    }
+
+    /// Ends a transaction that is only a snapshot, unless `command` is a query or concerns no rows.
+    fn end_snapshot_before(&mut self, command: &Command) -> Result<()> {
+        let keeps_snapshot = match command.get_kind() {
+            None => !matches!(command, Command::SetTransaction(_)),
+            Some(StatementKind::Set { .. } | StatementKind::Show(_)) => true,
+            Some(_) => get_plain_query(command).is_some(),
+        };
+        if self.is_snapshot_only && !keeps_snapshot {
+            self.end_implicit_transaction()
+        } else {
+            Ok(())
+        }
     }
 
     /// Commits the implicit transaction, or rolls it back if it has failed.
     fn end_implicit_transaction(&mut self) -> Result<()> {
-        self.lock_deadline = None;
+        (self.lock_deadline, self.is_snapshot_only) = (None, false);
         let _claim_call = self.claim_call.take();
         if !std::mem::take(&mut self.is_transaction_implicit) {
             return Ok(());
@@ -353,6 +377,7 @@ impl<'a> Session<'a> {
                 .any(|statement| matches!(statement.kind(), StatementKind::Begin { .. }));
         for (index, command) in commands.iter().enumerate() {
             let is_last = index + 1 == commands.len();
+            self.end_snapshot_before(command)?;
             if !is_last {
                 let is_remote = self.executor.connection.get_commit_mode() == CommitMode::Remote;
                 let has_dependents = is_remote && has_dependents(&commands[index + 1..]);
@@ -449,7 +474,6 @@ impl<'a> Session<'a> {
             && command
                 .get_statement()
                 .is_some_and(|it| self.executor.connection.is_remote_write(it));
-        self.has_committed |= self.has_remote_write;
         // Only the spool's errors are fatal here. Its last rows are written after the commit.
         row_count.and_then(|row_count| SuspendedResult::from_spool(spool, row_count)).map_err(
             |error| {

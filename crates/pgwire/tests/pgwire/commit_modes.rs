@@ -166,3 +166,35 @@ async fn locking_query_keeps_the_reads_of_a_claim_and_runs_in_the_other_modes() 
     assert_steps(&bob, &steps).await;
     block_in_place(|| drop(cluster));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn error_after_a_remote_write_of_the_same_message_invites_no_retry() {
+    let cluster = start_remote();
+    let server = serve_new_clone(&cluster);
+    let client = server.connect().await;
+    let steps = [
+        ("SET commit_mode = remote", ""),
+        ("SELECT 1; SELECT * FROM absent; DELETE FROM issues", "42P01"),
+        ("SELECT 1; DELETE FROM issues WHERE id = 1; SELECT * FROM absent", "08007"),
+        ("SELECT 1; DELETE FROM issues WHERE id = 2; SELECT 1; DELETE FROM issues", "55000"),
+        ("SELECT id FROM issues", "2, 3"),
+    ];
+    assert_steps(&client, &steps).await;
+    block_in_place(|| drop(cluster));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn commit_function_syncs_in_every_mode_but_manual() {
+    let cluster = start_remote();
+    let server = serve_new_clone(&cluster);
+    let client = server.connect().await;
+    for (mode, expected) in [("sync", "0"), ("claim", "0"), ("remote", "0"), ("manual", "1")] {
+        client.batch_execute("SET commit_mode = manual").await.unwrap();
+        client.execute("UPDATE issues SET owner = $1", &[&mode]).await.unwrap();
+        client.batch_execute(&format!("SET commit_mode = {mode}")).await.unwrap();
+        client.batch_execute("SELECT anabranch_commit('assign')").await.unwrap();
+        assert_steps(&client, &[("SELECT unpushed_commit_count FROM anabranch_status", expected)])
+            .await;
+    }
+    block_in_place(|| drop(cluster));
+}

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # psycopg's executemany in autocommit mode fails with 08007 if commit_mode = sync has committed its rows but could not sync.
-# Cause: a pipeline commits at Sync, after the last CommandComplete. psycopg turns an error there into one without an SQLSTATE, as it
-# does for a deferred constraint in PostgreSQL, so the program takes an applied write for a broken connection.
 # CONTROL=1 runs it inside BEGIN.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import psycopg" 2>/dev/null || { echo "requires psycopg; set PYTHON"; exit 77; }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The queries of one pipeline read one snapshot in every commit mode.
-# Cause: with commit_mode = remote, begin_implicit_transaction begins no transaction for a query.
 # CONTROL=1 uses commit_mode = sync.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import psycopg" 2>/dev/null || { echo "requires the package psycopg; set PYTHON"; exit 77; }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # With commit_mode = remote, a connection finds the row after its INSERT ... ON CONFLICT DO NOTHING has succeeded, and none after its DELETE.
-# Cause: send_request pulls only if a script has changed rows, although one that changed none has also read the remote's rows.
 # CONTROL=1 uses commit_mode = sync.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE labels (name TEXT PRIMARY KEY)" "INSERT INTO labels VALUES ('old')" a b

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # With commit_mode = remote, a message with a write and then a query that times out has no effect, or fails with 08007.
 # A client that repeats the message after 57014 would otherwise apply the write twice.
-# Cause: has_dependents ignores later queries, so the write commits by itself, and follow_commit converts only VC003.
 # CONTROL=1 uses commit_mode = claim.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER)" "INSERT INTO accounts VALUES (1, 50)" a

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # With commit_mode = sync, a commit that anabranch_commit makes of earlier changes is on the remote when the call succeeds.
-# Cause: SYNCED_NAMES has only merge and revert, and the call is no write. CONTROL=1 makes the change in the same transaction.
+# CONTROL=1 makes the change in the same transaction.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, status TEXT)" "INSERT INTO issues VALUES (1, 'open')" a
 start_serve a

@@ -81,7 +81,7 @@ next message is not `Sync` or takes over a second.
 The manual states these rules more briefly. Their details at commit 96a49a3e were as follows.
 
 A pipeline that starts with a write takes the lock, and keeps it for up to a second after that write. If its `Sync`
-arrives in that time, it never conflicts. `BEGIN IMMEDIATE` and `BEGIN EXCLUSIVE` are the same as `BEGIN`.
+arrives in that time, it never conflicts. `BEGIN IMMEDIATE` and `BEGIN EXCLUSIVE` were the same as `BEGIN`, until [they took the lock](../bugs/fixed/begin-immediate-took-no-lock.md).
 
 No update is lost at any level. Repeat a transaction after `40001`. `READ ONLY` and savepoints work. A
 transaction that writes over a million rows without changing them commits as a `SERIALIZABLE` one does. A new reference can also

@@ -37,7 +37,7 @@ pub use operators::{
     CompoundOperator, ConflictPolicy, DmlVerb, Frame, FrameBound, FrameUnit, JoinKind, Operator,
     SortTerm, SubqueryKind,
 };
-pub use parser::LOCKING_CLAUSES;
+pub use parser::{LOCKING_CLAUSES, cast_parameters};
 pub use printer::{
     PrintedQuery, print_metered_query, print_query, print_query_with, print_unpruned_query,
 };
@@ -47,7 +47,8 @@ pub use reads::{
 };
 pub use resolver::{
     Action, Catalog, Resolved, SchemaObject, ViewCache, find_occurrences, resolve_check,
-    resolve_constant, resolve_default, resolve_query, resolve_statement, resolve_stored_check,
+    resolve_constant, resolve_default, resolve_new_check, resolve_query, resolve_statement,
+    resolve_stored_check,
 };
 pub use runtime::*;
 pub use text::{

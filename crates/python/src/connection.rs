@@ -1,19 +1,20 @@
 //! An SQL connection with the implicit transactions of DB-API 2.0.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use anabranch_client::{
-    self as client, Error, Result, ResultSet, ScriptOptions, Statement, TransactionStatus, Value,
+    self as client, Error, Result, ResultSet, ScriptOptions, Statement, TransactionStatus,
     VersionError, has_side_effects,
 };
-use anabranch_sql::{InterruptHandle, SqlError, StatementKind};
+use anabranch_sql::{InterruptHandle, SqlError, StatementKind, parse_statements};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
 use crate::blocking::{Delivery, lock_interruptibly, poll_signals, run_inline, run_on_thread};
-use crate::values::{convert_parameters, convert_row};
+use crate::values::{Parameters, convert_parameters, convert_row};
 
 const MAX_CACHED_STATEMENT_COUNT: usize = 256;
 const MAX_CACHED_TEXT_LENGTH: usize = 16 << 10;
@@ -86,7 +87,7 @@ impl Connection {
     }
 
     /// Fails if the statement does not use all values of one of `parameter_rows`.
-    fn parse_statement(&self, sql: &str, parameter_rows: &[Vec<Value>]) -> Result<Arc<Statement>> {
+    fn parse_statement(&self, sql: &str, parameter_rows: &[Parameters]) -> Result<Arc<Statement>> {
         let mut statements = self.statements.lock();
         let (statement, expected) = match statements.get(sql) {
             Some(cached) => cached.clone(),
@@ -102,7 +103,7 @@ impl Connection {
                 parsed
             }
         };
-        match parameter_rows.iter().map(Vec::len).find(|actual| *actual > expected) {
+        match parameter_rows.iter().map(|row| row.values.len()).find(|actual| *actual > expected) {
             Some(actual) => Err(SqlError::ParameterCount { expected, actual }.into()),
             None => Ok(statement),
         }
@@ -161,9 +162,10 @@ impl Connection {
                 is_claim: message.is_some() && !is_on_remote,
                 is_on_remote,
                 expected_row_count,
-                parameters: &parameters,
+                parameters: &parameters.values,
                 ..ScriptOptions::default()
             };
+            let script = cast_script_dates(script, &parameters.date_indexes)?;
             let mut result = ResultSet::default();
             let report = session.execute_script(&script, options, &mut result)?;
             Ok((result, report))
@@ -171,6 +173,16 @@ impl Connection {
         delivery.finish(python, |(result, report)| {
             let commit_id = report.commit.map(|id| id.to_string());
             QueryResult::new(python, result, Some(report.changed_row_count), commit_id)
+        })
+    }
+
+    /// Rolls back, unless an interrupted call still uses the session.
+    fn discard_transaction(&self, python: Python) -> PyResult<()> {
+        run_inline(python, || match self.session.try_lock() {
+            Some(mut session) if is_in_transaction(&session) => {
+                session.query("ROLLBACK", &[]).map(drop)
+            }
+            _ => Ok(()),
         })
     }
 
@@ -198,6 +210,17 @@ impl Connection {
     }
 }
 
+/// Returns `script` with a cast for each parameter whose index is in `date_indexes`.
+fn cast_script_dates(script: String, date_indexes: &[usize]) -> Result<String> {
+    if date_indexes.is_empty() {
+        return Ok(script);
+    }
+    let cast = |statement: &Statement| {
+        Ok(format!("{};\n", statement.cast_date_parameters(date_indexes)?.text()))
+    };
+    parse_statements(&script)?.iter().map(cast).collect()
+}
+
 fn is_write(statement: &Statement) -> bool {
     matches!(statement.kind(), StatementKind::Dml(_) | StatementKind::Ddl)
 }
@@ -211,7 +234,7 @@ fn is_in_transaction(session: &client::Connection) -> bool {
 fn execute_statement(
     session: &mut client::Connection,
     statement: &Statement,
-    parameter_rows: &[Vec<Value>],
+    parameter_rows: &[Parameters],
     autocommit: bool,
 ) -> Result<(ResultSet, Option<u64>)> {
     let begins = (is_write(statement) || statement.locks_rows())
@@ -225,9 +248,15 @@ fn execute_statement(
         session.query("BEGIN", &[])?;
     }
     let mut result = ResultSet::default();
-    let execute = |row: &Vec<Value>| {
+    let (mut typed, mut date_indexes) = (Cow::Borrowed(statement), Vec::new());
+    let execute = |row: &Parameters| {
+        if row.date_indexes != date_indexes {
+            date_indexes.clone_from(&row.date_indexes);
+            let cast = statement.cast_date_parameters(&date_indexes);
+            typed = Cow::Owned(cast.inspect_err(|_| session.fail_transaction())?);
+        }
         let mut part = ResultSet::default();
-        let outcome = session.execute(statement, row, &mut part)?;
+        let outcome = session.execute(&typed, &row.values, &mut part)?;
         result.columns = part.columns;
         result.rows.append(&mut part.rows);
         Ok(outcome.changed_row_count)

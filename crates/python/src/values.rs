@@ -14,11 +14,25 @@ const SECONDS_PER_DAY: i64 = 86_400;
 /// The start of the year 1, which is the earliest `datetime`.
 const MIN_MICROSECONDS: i64 = -62_135_596_800 * MICROSECONDS_PER_SECOND;
 
-pub fn convert_parameters(parameters: &[Bound<PyAny>]) -> PyResult<Vec<Value>> {
-    parameters.iter().map(convert_parameter).collect()
+/// The parameters of one run of a statement.
+#[derive(Default)]
+pub struct Parameters {
+    pub values: Vec<Value>,
+    /// The indexes of the timestamps that stand for dates.
+    pub date_indexes: Vec<usize>,
 }
 
-fn convert_parameter(object: &Bound<PyAny>) -> PyResult<Value> {
+pub fn convert_parameters(objects: &[Bound<PyAny>]) -> PyResult<Parameters> {
+    let mut parameters = Parameters::default();
+    for (index, object) in objects.iter().enumerate() {
+        let mut is_date = false;
+        parameters.values.push(convert_parameter(object, &mut is_date)?);
+        parameters.date_indexes.extend(is_date.then_some(index));
+    }
+    Ok(parameters)
+}
+
+fn convert_parameter(object: &Bound<PyAny>, is_date: &mut bool) -> PyResult<Value> {
     static ADAPT: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let python = object.py();
     let create_error = |code, message: String| convert_error(python, &Error::refuse(code, message));
@@ -43,11 +57,12 @@ fn convert_parameter(object: &Bound<PyAny>) -> PyResult<Value> {
     } else {
         let adapted = ADAPT.import(python, MODULE_NAME, "adapt_parameter")?.call1((object,))?;
         let (type_name, value): (String, Bound<PyAny>) = adapted.extract()?;
+        *is_date = type_name == "date";
         match &*type_name {
-            "timestamp" => value.extract().map(Value::Timestamp),
+            "date" | "timestamp" => value.extract().map(Value::Timestamp),
             "uuid" => Ok(Value::Uuid(value.extract()?)),
             "json" => value.extract().map(Value::Json),
-            _ => convert_parameter(&value),
+            _ => convert_parameter(&value, is_date),
         }
     }
 }

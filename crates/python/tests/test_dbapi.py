@@ -106,6 +106,20 @@ def test_each_type_returns_what_was_stored(tmp_path):
         assert (type(actual), actual) == (type(expected), expected)
 
 
+def test_date_is_text_without_a_time_and_a_timestamp_at_midnight(tmp_path):
+    run_command("init", tmp_path)
+    connection = anabranch.connect(tmp_path, autocommit=True)
+    connection.execute("CREATE TABLE days (id INTEGER PRIMARY KEY, day TEXT, time TIMESTAMP)")
+    day, midnight = datetime.date(2026, 3, 1), datetime.datetime(2026, 3, 1, tzinfo=UTC)
+    rows = [(1, day, day), (2, "2026-03-01", midnight), (3, day, midnight)]
+    connection.executemany("INSERT INTO days VALUES (?, ?, ?)", rows)
+    connection.executescript(
+        "INSERT INTO days VALUES (4, :day, :day); INSERT INTO days VALUES (5, $1 || '', ?1)", [day]
+    )
+    query = "SELECT day, time FROM days WHERE day = ?1 AND time = ?1 AND '{\"a\": 1}'::jsonb ? ?2"
+    assert connection.execute(query, [day, "a"]).fetchall() == [("2026-03-01", midnight)] * 5
+
+
 @pytest.mark.parametrize("parameter", [2**63, object(), "\ud800", [float("nan")]])
 def test_parameter_without_an_sql_value_is_refused(connection, parameter):
     with pytest.raises(anabranch.DataError):

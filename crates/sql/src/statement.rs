@@ -1,7 +1,7 @@
 //! Splits a script into statements and classifies them without a schema.
 
 use anabranch_frontend::{
-    DmlVerb, LOCKING_CLAUSES, Lexer, TextRole, Token, TokenReader, get_source_text,
+    DmlVerb, LOCKING_CLAUSES, Lexer, TextRole, Token, TokenReader, cast_parameters, get_source_text,
 };
 
 use crate::SqlError;
@@ -23,6 +23,8 @@ pub enum StatementKind {
         is_read_only: bool,
         /// Whether it has `ISOLATION LEVEL SERIALIZABLE`.
         is_serializable: bool,
+        /// Whether it has `IMMEDIATE` or `EXCLUSIVE`, for which the caller must take a lock.
+        is_immediate: bool,
     },
     /// `COMMIT` or `END`.
     Commit,
@@ -94,6 +96,16 @@ impl Statement {
     /// Parses `text`, which is made of parts of this statement, in the same dialect.
     pub fn parse_derived(&self, text: &str) -> Result<Self, SqlError> {
         Ok(Self { role: self.role, ..Self::parse(text)? })
+    }
+
+    /// Returns this statement with the type `date`, which no value carries, for the parameters with `indexes`.
+    pub fn cast_date_parameters(&self, indexes: &[usize]) -> Result<Self, SqlError> {
+        match self.kind {
+            StatementKind::Query | StatementKind::Dml(_) => {
+                self.parse_derived(&cast_parameters(&self.text, indexes, "date")?)
+            }
+            _ => Ok(self.clone()),
+        }
     }
 
     pub(crate) fn get_role(&self) -> TextRole {
@@ -216,10 +228,8 @@ fn accept_transaction_keyword(reader: &mut TokenReader<'_, '_>) -> bool {
 }
 
 fn parse_begin(reader: &mut TokenReader<'_, '_>) -> StatementKind {
-    const IGNORED_MODES: [&str; 10] = [
+    const IGNORED_MODES: [&str; 8] = [
         "DEFERRED",
-        "IMMEDIATE",
-        "EXCLUSIVE",
         "ISOLATION LEVEL REPEATABLE READ",
         "ISOLATION LEVEL READ COMMITTED",
         "ISOLATION LEVEL READ UNCOMMITTED",
@@ -228,16 +238,18 @@ fn parse_begin(reader: &mut TokenReader<'_, '_>) -> StatementKind {
         "NOT DEFERRABLE",
         ",",
     ];
-    let (mut is_read_only, mut is_serializable) = (false, false);
+    let (mut is_read_only, mut is_serializable, mut is_immediate) = (false, false, false);
     loop {
         if reader.accept("READ ONLY") {
             is_read_only = true;
         } else if reader.accept("ISOLATION LEVEL SERIALIZABLE") {
             is_serializable = true;
+        } else if reader.accept("IMMEDIATE") || reader.accept("EXCLUSIVE") {
+            is_immediate = true;
         } else if !accept_transaction_keyword(reader)
             && !IGNORED_MODES.iter().any(|mode| reader.accept(mode))
         {
-            return StatementKind::Begin { is_read_only, is_serializable };
+            return StatementKind::Begin { is_read_only, is_serializable, is_immediate };
         }
     }
 }
@@ -288,7 +300,11 @@ mod tests {
             ("CREATE TABLE t (a INT)", StatementKind::Ddl),
             (
                 "START TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY",
-                StatementKind::Begin { is_read_only: true, is_serializable: true },
+                StatementKind::Begin {
+                    is_read_only: true,
+                    is_serializable: true,
+                    is_immediate: false,
+                },
             ),
             ("END WORK", StatementKind::Commit),
             ("ROLLBACK TO SAVEPOINT \"A\"", StatementKind::RollbackTo("a".into())),

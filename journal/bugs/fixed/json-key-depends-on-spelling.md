@@ -23,8 +23,8 @@ None.
 
 ## Cost
 
-Such a statement is resolved twice. The check covers the names in the statement. A name that a `CREATE TABLE` or `CREATE VIEW` spells in two ways is
-[still open](../open/json-key-depends-on-spelling-of-definition.md).
+Such a statement is resolved twice. The check covers the names in the statement. A name that a `CREATE TABLE` spells in two ways was
+[fixed later](json-key-depends-on-spelling-of-definition.md).
 
 ## Tests
 

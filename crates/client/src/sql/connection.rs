@@ -338,12 +338,31 @@ impl Connection {
                 .inspect_err(|_| self.fail_transaction())?;
         }
         match kind {
-            StatementKind::Begin { is_read_only, is_serializable } if !self.is_failed => {
-                let mut transaction =
-                    self.transaction.take().map_or_else(|| self.begin_at_any_version(false), Ok)?;
+            StatementKind::Begin { is_read_only, is_serializable, is_immediate }
+                if !self.is_failed =>
+            {
+                let was_open = self.transaction.is_some();
+                let takes_lock = *is_immediate
+                    && !is_read_only
+                    && self.require_writable().is_ok()
+                    && self.needs_locks();
+                let transaction = self
+                    .transaction
+                    .take()
+                    .map_or_else(|| self.begin_at_any_version(takes_lock), Ok)?;
+                let transaction = self.transaction.insert(transaction);
                 transaction.is_serializable |= is_serializable;
                 self.is_read_only |= is_read_only;
-                self.transaction = Some(transaction);
+                if takes_lock {
+                    // Taking the lock in an open transaction uses it, which ends the checks of its version.
+                    let result = match was_open {
+                        true => require_version(transaction, self.version),
+                        false => Ok(()),
+                    };
+                    result
+                        .and_then(|()| transaction.keep_lock())
+                        .inspect_err(|_| self.is_failed = true)?;
+                }
                 return Ok(Outcome::default());
             }
             StatementKind::Commit => {
@@ -521,9 +540,7 @@ impl Connection {
         if statement.locks_rows() {
             self.require_writable()?;
         }
-        // A claim needs no lock, because it fails if a row that it has read changes.
-        let takes_lock =
-            statement.locks_rows() && self.get_commit_mode() != crate::CommitMode::Claim;
+        let takes_lock = statement.locks_rows() && self.needs_locks();
         match (statement.kind(), &mut self.transaction) {
             (StatementKind::Set { name, value }, _) => self.set_setting(name, value)?,
             (StatementKind::Show(name), _) => self.show_setting(name, sink)?,
@@ -575,6 +592,11 @@ impl Connection {
             _ => {}
         }
         Ok(Outcome::default())
+    }
+
+    /// A claim needs no lock, because it fails if a row that it has read changes.
+    fn needs_locks(&self) -> bool {
+        self.get_commit_mode() != CommitMode::Claim
     }
 
     pub(super) fn run_ddl(&mut self, ddl: &str) -> Result<()> {

@@ -28,7 +28,21 @@ pub(crate) struct Parsed<T> {
     pub size: usize,
     /// The largest parameter number.
     pub parameter_count: usize,
+    /// For each use of a parameter, the byte offset of its end and its index.
+    pub parameter_ends: Vec<(usize, usize)>,
     pub has_query: bool,
+}
+
+/// Returns the query or DML statement `text` with a cast to `type_name` after each parameter whose
+/// index is in `indexes`.
+pub fn cast_parameters(text: &str, indexes: &[usize], type_name: &str) -> Result<String> {
+    let ends = parse_statement(text)?.parameter_ends;
+    let (mut output, mut start) = (String::new(), 0);
+    for (end, _) in ends.into_iter().filter(|(_, index)| indexes.contains(index)) {
+        output.extend([&text[start..end], "::", type_name, " "]);
+        start = end;
+    }
+    Ok(output + &text[start..])
 }
 
 /// Parses a query or a DML statement, and returns whether it follows `EXPLAIN`.
@@ -62,16 +76,18 @@ fn parse_text<'a, T>(
         deepest_leaf: 0,
         parameter_numbers: HashMap::new(),
         parameter_count: 0,
+        parameter_ends: Vec::new(),
         has_query: false,
         name_offset: 0,
     };
     let tree = parse(&mut parser)?;
     parser.reader.expect_end()?;
-    let Parser { parameter_count, has_query, .. } = parser;
+    let Parser { parameter_count, parameter_ends, has_query, .. } = parser;
     Ok(Parsed {
         tree,
         size: tokens.len() + source.len() / LITERAL_BYTES_PER_NODE,
         parameter_count,
+        parameter_ends,
         has_query,
     })
 }
@@ -88,6 +104,7 @@ struct Parser<'t, 'a> {
     deepest_leaf: usize,
     parameter_numbers: HashMap<&'a str, usize>,
     parameter_count: usize,
+    parameter_ends: Vec<(usize, usize)>,
     has_query: bool,
     /// The byte offset of the last name.
     name_offset: usize,
@@ -200,7 +217,8 @@ impl<'a> Parser<'_, 'a> {
     }
 
     /// Returns the index of the parameter that is spelled `text`.
-    fn number_parameter(&mut self, text: &'a str) -> Result<usize> {
+    fn number_parameter(&mut self, token: &Token<'a>) -> Result<usize> {
+        let text = token.text;
         let (next_number, suffix) = (self.parameter_count + 1, &text[1..]);
         let number = if text == "?" {
             next_number
@@ -216,6 +234,7 @@ impl<'a> Parser<'_, 'a> {
             return Err(StatementError::Limit(message));
         }
         self.parameter_count = self.parameter_count.max(number);
+        self.parameter_ends.push((token.get_end_offset(), number - 1));
         Ok(number - 1)
     }
 }

@@ -111,34 +111,47 @@ fn create_query_error(text: &str) -> StatementError {
 /// Returns the query that yields the condition `text` for the [`TableRows::Bound`] row of `table`.
 /// Subqueries, parameters, aggregates and window functions are refused.
 pub fn resolve_check(table: &Arc<TableSchema>, text: &str) -> Result<Query> {
-    resolve_isolated(Some(table), text, false).map(Query::from)
+    resolve_isolated(Some(table), text, Strictness::Typed).map(Query::from)
+}
+
+/// As [`resolve_check`], with the refusals of [`Catalog::is_new_text`].
+pub fn resolve_new_check(table: &Arc<TableSchema>, text: &str) -> Result<Query> {
+    resolve_isolated(Some(table), text, Strictness::NewText).map(Query::from)
 }
 
 /// As [`resolve_check`], but an operation on the wrong types has SQLite's result. A schema can have
 /// a constraint that would be refused today, and its table must stay writable.
 pub fn resolve_stored_check(table: &Arc<TableSchema>, text: &str) -> Result<Query> {
-    resolve_isolated(Some(table), text, true).map(Query::from)
+    resolve_isolated(Some(table), text, Strictness::Lenient).map(Query::from)
 }
 
 /// As [`resolve_check`], for an expression that reads no row.
 pub fn resolve_constant(text: &str) -> Result<Query> {
-    resolve_isolated(None, text, false).map(Query::from)
+    resolve_isolated(None, text, Strictness::Typed).map(Query::from)
 }
 
 /// Returns the value of `DEFAULT` for a column. That of a content key is NULL, which derives it.
 pub fn resolve_default(table: &TableSchema, column_index: usize) -> Result<Expression> {
     match &table.columns[column_index].default {
         Some(text) if !table.is_content_key(column_index) => {
-            Ok(resolve_isolated(None, text, true)?.results.remove(0).expression)
+            Ok(resolve_isolated(None, text, Strictness::Lenient)?.results.remove(0).expression)
         }
         _ => Ok(Expression::default()),
     }
 }
 
+/// Which refusals apply to a constraint or a default.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Strictness {
+    Lenient,
+    Typed,
+    NewText,
+}
+
 fn resolve_isolated(
     table: Option<&Arc<TableSchema>>,
     text: &str,
-    is_lenient: bool,
+    strictness: Strictness,
 ) -> Result<Select> {
     let parsed = parse_expression(text)?;
     if parsed.has_query || parsed.parameter_count > 0 {
@@ -148,7 +161,8 @@ fn resolve_isolated(
     let schema = Schema::default();
     let catalog = Catalog { role: get_stored_role(text), ..Catalog::new(&schema) };
     let mut context = Context::new(&catalog, &parsed, &[]);
-    context.inference.is_lenient = is_lenient;
+    context.inference.is_lenient = strictness == Strictness::Lenient;
+    context.inference.is_new_text = strictness == Strictness::NewText;
     let item = table.map(|table| Item::from_table(table, TableRows::Bound));
     let from = item.map(FromClause::from_item).unwrap_or_default();
     let scope = Scope::new(&from.bindings, Environment::default());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anabranch_frontend::{
     Action, Catalog, Query, Resolved, StatementError, TextRole, get_stored_role, has_equal_rows,
-    mark_translated, resolve_check, resolve_constant, resolve_query, resolve_statement,
+    mark_translated, resolve_constant, resolve_new_check, resolve_query, resolve_statement,
     resolve_stored_check,
 };
 use anabranch_table::{Schema, TableSchema, View};
@@ -69,7 +69,7 @@ impl Compiler {
         text: &str,
     ) -> Result<()> {
         let resolve = |text: &str| match table {
-            Some(table) => resolve_check(table, text),
+            Some(table) => resolve_new_check(table, text),
             None => resolve_constant(text),
         };
         match self.must_suit_all_dialects() {

@@ -141,6 +141,7 @@ class Connection:
         handles, self._handles = self._handles, None
         # The traceback of an error can still refer to the session.
         if handles is not None and handles.process_id == os.getpid():
+            handles.session.discard_transaction()
             handles.repository.close_session()
 
     def create_commit(self, message: str) -> str | None:

@@ -59,7 +59,7 @@ def adapt_parameter(value: object) -> tuple[str, object]:
         time = value.replace(tzinfo=datetime.timezone.utc) if is_naive else value
         return "timestamp", (time - EPOCH) // _MICROSECOND
     if isinstance(value, datetime.date):
-        return "timestamp", (value - EPOCH.date()) // _MICROSECOND
+        return "date", (value - EPOCH.date()) // _MICROSECOND
     if isinstance(value, datetime.time):
         return "text", value.isoformat()
     if isinstance(value, uuid.UUID):

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # close() in the Python package discards the open transaction and releases the clone's lock, also while the program holds an earlier error.
-# Cause: close() only drops its reference to the native session, and the traceback of a failed script has another one.
 # CONTROL=1 does not keep the error.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import anabranch" 2>/dev/null || { echo "requires the package anabranch; set PYTHON"; exit 77; }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Two clones with equal chain hashes have equal rows, also if their files spell a column in two ways.
-# Cause: row_to_json writes a column's name as CREATE TABLE spelled it, and the chain hash ignores its case.
 # CONTROL=1 spells the column in one way.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, summary JSON)" "INSERT INTO issues VALUES (1, NULL)" a b

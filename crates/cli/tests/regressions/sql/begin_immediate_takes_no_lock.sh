@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # As in SQLite, two transactions that start with BEGIN IMMEDIATE run one after the other, so only one passes a check of a limit.
 # A refusal of the statement, or of the second COMMIT, is right too.
-# Cause: parse_begin ignores IMMEDIATE and EXCLUSIVE, so both transactions get snapshot isolation.
 # CONTROL=1 uses BEGIN ISOLATION LEVEL SERIALIZABLE.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import anabranch" 2>/dev/null || { echo "requires the package anabranch; set PYTHON"; exit 77; }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # In a new constraint, nullif compares the result of ->> as text, as it does in a statement, or the constraint is refused.
-# Cause: constraints have dialect 2, and resolve_check does not apply the refusals of new texts.
 # CONTROL=1 casts the value with ::text.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, metadata JSON)" "INSERT INTO issues VALUES (1, '{\"parent\": 1}')"

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A Python `date` in a TEXT column is stored as 2026-03-01, as with sqlite3 and through `serve`, or is refused. An upsert then finds that day's row.
-# Cause: adapt_parameter turns a date into a TIMESTAMP, whose text is 2026-03-01T00:00:00.000000Z.
 # CONTROL=1 passes the date's text.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import anabranch" 2>/dev/null || { echo "requires the package anabranch; set PYTHON"; exit 77; }

@@ -110,7 +110,10 @@ impl Output {
         Arc::new(move |warning| {
             // One command can copy a version for several mirrors.
             let last = previous.lock().ok().and_then(|mut last| last.replace(warning.clone()));
-            if last.as_ref() == Some(warning) {
+            // A follower reports each outage once.
+            if last.as_ref() == Some(warning)
+                && !matches!(warning, anabranch_client::Warning::PullFailed(_))
+            {
                 return;
             }
             progress.iter().for_each(|display| display.clear());

@@ -73,11 +73,20 @@ impl<'a> CsvParser<'a> {
                 let column = &columns.table.columns[index];
                 let has_empty_value =
                     matches!(column.column_type, ColumnType::Text | ColumnType::Blob);
-                column.is_nullable || has_empty_value && columns.options.null_text.is_some()
+                column.is_nullable
+                    || columns.table.is_content_key(index)
+                    || has_empty_value && columns.options.null_text.is_some()
             }
             Target::Ignored | Target::Unnamed => true,
         };
-        let accepts_empty_row = columns.table.get_hidden_key_index().is_some()
+        let table = columns.table;
+        let is_generated = |index: usize| {
+            table.get_hidden_key_index() == Some(index)
+                || table.is_content_key(index)
+                || table.columns[index].default.is_some()
+                    && !targets.contains(&Target::Column(index))
+        };
+        let accepts_empty_row = table.get_column_indexes(&table.primary_key).all(is_generated)
             && targets.iter().all(accepts_empty_field);
         Ok(Self { columns, dialect, targets, accepts_empty_row })
     }

@@ -286,6 +286,11 @@ impl Translator<'_> {
                 format!("column {table}.{name} spells some values differently as {column_type}");
             self.notices.push(notice);
         }
+        if survey.is_truncated_by(*column_type) {
+            self.notices.push(format!(
+                "column {table}.{name} has times with nanoseconds, which {column_type} truncates to microseconds"
+            ));
+        }
         if let Some(reason) = type_reason {
             self.notices.push(format!("column {table}.{name} is {column_type}, because {reason}"));
         }

@@ -30,6 +30,14 @@ fn is_unchanged(original: ValueRef<'_>, converted: &Value) -> bool {
     }
 }
 
+/// Returns whether `value`, which is a time, has a digit other than 0 after its microseconds.
+fn has_nanoseconds(value: ValueRef<'_>) -> bool {
+    let ValueRef::Text(bytes) = value else { return false };
+    bytes.split(|byte| matches!(byte, b'.' | b',')).skip(1).any(|fraction| {
+        fraction.iter().take_while(|byte| byte.is_ascii_digit()).skip(6).any(|&digit| digit != b'0')
+    })
+}
+
 /// Converts an SQLite value to `column_type`. A BLOB takes any value, as the bytes of its text.
 pub(super) fn convert_value(
     value: ValueRef<'_>,
@@ -62,6 +70,8 @@ pub(super) struct TypeSurvey {
     mismatch: Option<TableError>,
     /// Whether the declared type spells some value differently, as it does `2025-06-01` or 7.
     changes_values: bool,
+    /// Whether the declared type is TIMESTAMP, and drops digits of some value.
+    truncates_times: bool,
     /// Whether the column is NUMERIC or DECIMAL without a scale or a fractional default, and so
     /// may be meant for integers.
     is_unscaled_number: bool,
@@ -84,6 +94,7 @@ impl TypeSurvey {
                     .and_then(|text| text.parse::<f64>().ok())
                     .is_none_or(|number| number.fract() == 0.0),
             changes_values: false,
+            truncates_times: false,
             declared_type: ColumnType::from_sql_name(declared_name),
             mismatch: None,
             fallback_types: vec![Integer, Real, Text, Blob],
@@ -100,6 +111,8 @@ impl TypeSurvey {
         }
         self.has_value = true;
         if let (Some(declared_type), None) = (self.declared_type, &self.mismatch) {
+            self.truncates_times |=
+                declared_type == ColumnType::Timestamp && has_nanoseconds(value);
             match convert_value(value, declared_type) {
                 Ok(_) if self.changes_values => {}
                 Ok(converted) => self.changes_values = !is_unchanged(value, &converted),
@@ -143,6 +156,11 @@ impl TypeSurvey {
         !matches!(self.declared_type, Some(Integer | Text | Blob))
             && self.fallback_types.contains(&column_type)
             && (!self.has_value || column_type == Real || column_type == self.fallback_types[0])
+    }
+
+    /// Returns whether `column_type` drops the nanoseconds of some value.
+    pub fn is_truncated_by(&self, column_type: ColumnType) -> bool {
+        self.truncates_times && column_type == ColumnType::Timestamp
     }
 
     /// Returns whether values read differently in `column_type`, apart from the spelling of times.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # `serve --follow` prints a warning each time that it stops following, also if the cause is the same as the last time.
-# Cause: the command's warning callback drops a warning that equals the previous one, however long ago that was.
 # CONTROL=1 changes another row the second time, so that the two warnings differ.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT)" "INSERT INTO issues VALUES (1, NULL), (2, NULL)" a b

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # An import inserts all rows or none. The CSV record `,`, which `sql --format csv` writes for a row of NULLs, is a row if the table can hold it.
-# Cause: CsvParser::accepts_empty_row requires a hidden key, so the record counts as padding if the file omits a content key or a key with
-# a default. No notice mentions it.
 # CONTROL=1 gives that row a value.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE source (id INTEGER PRIMARY KEY, kind TEXT, note TEXT);

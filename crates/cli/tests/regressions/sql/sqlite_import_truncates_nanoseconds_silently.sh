@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # An SQLite import keeps two different times apart, or prints a notice for their column. Go's driver writes times with nine digits.
-# Cause: TypeSurvey::is_changed_by exempts every TIMESTAMP column, also if the conversion has dropped digits.
 # CONTROL=1 uses times with six digits.
 . "$(dirname "$0")/../common.sh"
 require_programs sqlite3

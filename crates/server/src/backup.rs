@@ -117,7 +117,7 @@ pub fn back_up_database(
     Ok(status)
 }
 
-/// Fails if a branch of the database `root` lacks an entry that it has in `previous_root`. The backup may
+/// Fails if the database `root` has lost an entry that a branch has in `previous_root`. The backup may
 /// then be the last copy of that entry: a restore keeps the database's ID, and so does a forced recovery.
 fn require_continuation(
     store: &DiskStore,
@@ -136,25 +136,39 @@ fn require_continuation(
         }
         result => result?,
     };
-    for (name, log) in &Database::load(&nodes, root)?.branches {
-        // A branch with another ID was deleted and created again.
-        let Some(old) = previous.branches.get(name).filter(|old| old.branch_id == log.branch_id)
-        else {
-            continue;
-        };
+    let current = Database::load(&nodes, root)?;
+    let may_have_resumed = may_have_resumed(&previous, &current);
+    for (name, old) in &previous.branches {
+        let log = current.branches.get(name);
         // Before branches had IDs, only the default branch is known to be the same.
-        let is_same_branch = old.branch_id.is_some() || name == DEFAULT_BRANCH;
-        if is_same_branch && !log.branch.contains_entry(&nodes, &old.branch.get_tip())? {
+        let is_same_branch = log.is_some_and(|log| log.branch_id == old.branch_id)
+            && (old.branch_id.is_some() || name == DEFAULT_BRANCH);
+        // Without a restore or a recovery in between, the branch was deleted and not lost.
+        if !is_same_branch && !may_have_resumed {
+            continue;
+        }
+        let tip = old.branch.get_tip();
+        if !log.map_or(Ok(false), |log| log.branch.contains_entry(&nodes, &tip))? {
             let message = format!(
                 "the backup in {} has log entry {} of branch {name:?}, which this database lacks; \
                  keep that backup, and back up to a new directory",
                 directory.display(),
-                old.branch.get_tip().index
+                tip.index
             );
             return Err(ServerError::refuse(ErrorCode::HistoryMismatch, message));
         }
     }
     Ok(())
+}
+
+/// Returns whether a restore or a forced recovery can lie between `previous` and `current`, if the default
+/// branch has lost no entry. Each marks the last entry of that branch, which may have had the mark already.
+fn may_have_resumed(previous: &Database, current: &Database) -> bool {
+    let [old, new] = [previous, current].map(|it| it.branches.get(DEFAULT_BRANCH));
+    old.zip(new).is_none_or(|(old, new)| {
+        old.resumption_indexes != new.resumption_indexes
+            || old.resumption_indexes.last() == Some(&old.branch.get_tip().index)
+    })
 }
 
 /// Creates the database of `client`, which must not exist, from the backup in `directory`. The

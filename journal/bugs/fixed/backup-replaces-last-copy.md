@@ -22,7 +22,7 @@ None. Comparing names would miss the recovery, and would refuse a database that 
 
 ## Cost
 
-Loading two database objects, which was not timed. A refused backup leaves its new chunks until the next collection of that directory. A branch that the remote has lost whole looks like a deleted one, and is not noticed.
+Loading two database objects, which was not timed. A refused backup leaves its new chunks until the next collection of that directory. A branch that the remote has lost whole looked like a deleted one, until [a later fix](backup-dropped-lost-branch.md).
 
 ## Tests
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # After the restore of an older backup, `backup` refuses a directory that has the only copy of a branch which the remote has lost.
-# Cause: require_continuation visits only the branches of the new state, so it takes a lost branch for a deleted one.
 # CONTROL=1 creates the branch before the older backup, so that the restore loses only its second commit.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY)" "INSERT INTO issues VALUES (1)" a
@@ -20,3 +19,19 @@ delete_database
 run_command . restore hourly "$cluster_url/a"
 assert_one_of "$outcome, $(get_outcome . clone "$cluster_url/a" b --branch feature)" "history_mismatch, ok"
 assert_one_of "$(query_rows b "SELECT id FROM issues")" "1;2;3"
+
+# A second restore of one backup adds no mark to main.
+run_command . backup "$cluster_url/a" monthly
+run_command b switch -c second
+push_sql b "INSERT INTO issues VALUES (4)"
+run_command . backup "$cluster_url/a" daily
+delete_database
+run_command . restore monthly "$cluster_url/a"
+assert_one_of "$(get_outcome . backup "$cluster_url/a" daily)" history_mismatch
+
+# A branch that is deleted after main has advanced is not lost.
+run_command . clone "$cluster_url/a" c
+push_sql c "INSERT INTO issues VALUES (5)"
+run_command . backup "$cluster_url/a" monthly
+run_command c remote delete-branch feature
+assert_one_of "$(get_outcome . backup "$cluster_url/a" monthly)" ok

@@ -313,7 +313,7 @@ fn accept_literal<'a>(parser: &mut Parser<'_, 'a>) -> Result<Option<ExpressionKi
     let literal = match token.kind {
         TokenKind::Number => ExpressionKind::Number(token.text),
         TokenKind::Blob => ExpressionKind::Blob(token.text),
-        TokenKind::Parameter => ExpressionKind::Parameter(parser.number_parameter(&token)?),
+        TokenKind::Parameter => ExpressionKind::Parameter(parser.number_parameter(token)?),
         _ if !is_qualifier && let Some(text) = token.get_string() => ExpressionKind::Text(text),
         _ if token.is_keyword("NULL") => ExpressionKind::Null,
         _ if token.is_keyword("DEFAULT") => ExpressionKind::Default,

@@ -30,7 +30,8 @@ Peaks in MiB of a debug build, for the pull of 144 MB and the merge of 32,000 co
 | Batches of 4,096 commits or 16 MiB | 425 | 93 to 101 |
 | The log is read through a cache of 1 MiB, and nodes are written after each batch | 375 | 100 |
 | Batches of 1,000 commits or 4 MiB | 339 to 368 | 85 to 91 |
-| The merge has its own cache of 32 MiB | 213 to 250 | 80 to 84 |
+| The merge has its own cache of 32 MiB | 213 to 250 | 80 to 88 |
+| A batch without bulk writes and late commits runs on one thread | Not measured apart | 61 to 65 |
 
 Two guesses were wrong. Writing the index after 1 MiB raised the merge's peak to 134 MiB, so it waits for 16. And the growth that remained for the pull was no leak of commits: a heap profile showed that each written node enters the
-node cache, up to its 256 MiB. Of the merge's remaining growth, more than half is memory that the allocator has not yet returned.
+node cache, up to its 256 MiB. More than half of the merge's growth was freed memory in the heaps of 32 threads. One thread also needs 0.9 s of CPU time instead of 1.4.

@@ -4,6 +4,7 @@
 //! batches. Their records therefore go to an index in the store, and the log is read only up to its former end.
 
 use anabranch_tree::NodeStore;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::{
     Branch, Commit, History, LogTimeline, Lookup, MergeOutcome, MergeRequest, RecordVisitor,
@@ -22,6 +23,8 @@ pub struct BatchMerge<'a> {
     history: History,
     branch: Branch,
     timeline: BatchTimeline<'a>,
+    /// One thread. A batch of row writes is too small for the global pool, whose threads each keep freed memory.
+    pool: Option<ThreadPool>,
 }
 
 struct BatchTimeline<'a> {
@@ -52,7 +55,8 @@ impl<'a> BatchMerge<'a> {
         let nodes = history.get_nodes();
         let timeline = BatchTimeline { nodes, start, start_timeline, index: WriteIndex::default() };
         let history = history.with_nodes(&nodes.with_separate_cache(CACHE_SIZE));
-        Self { history, branch: start.clone(), timeline }
+        let pool = ThreadPoolBuilder::new().num_threads(1).build().ok();
+        Self { history, branch: start.clone(), timeline, pool }
     }
 
     /// Merges the next batch. If that has conflicts, nothing changes.
@@ -63,7 +67,18 @@ impl<'a> BatchMerge<'a> {
         if index.get_unflushed_size() > MAX_UNFLUSHED_SIZE {
             *index = index.flush_to_store(&nodes.with_write_through())?.into();
         }
-        Ok(match self.history.merge(&self.branch, &self.timeline, request)? {
+        let is_cheap = |commit: &Commit| {
+            commit.list_trees().is_empty()
+                && commit
+                    .get_oldest_written_version()
+                    .is_none_or(|it| it >= self.branch.get_version())
+        };
+        let merge = || self.history.merge(&self.branch, &self.timeline, request);
+        let outcome = match self.pool.as_ref().filter(|_| request.commits.iter().all(is_cheap)) {
+            Some(pool) => pool.install(merge),
+            None => merge(),
+        };
+        Ok(match outcome? {
             MergeOutcome::Merged(merged) => {
                 self.timeline.index.add_layer(merged.records);
                 self.branch = merged.branch;

@@ -20,12 +20,12 @@ A long series is streamed from its log and [merged in batches](../../decisions/m
 | Case | Before | After |
 |---|---|---|
 | A pull with 36, 144 and 432 MB of commits | 348, 1,619, not run | 180, 213 to 250, 220 |
-| A merge of 4,000 and 32,000 commits | 47, 157 (a release build) | 52, 80 to 84 |
+| A merge of 4,000 and 32,000 commits | 47, 157 (a release build) | 48, 61 to 65 |
 
 ## Cost
 
 A pull with unpushed commits decodes them about twice as often. The long pull also writes its records and intermediate nodes, which are garbage afterwards: the clone grew by 3.7 times the
-size of the commits, of which the log and the rows are two. The merge of 32,000 commits took 2.3 s of CPU time in a debug build, against 0.8 s in the earlier release build, on a loaded machine.
+size of the commits, of which the log and the rows are two. The merge of 32,000 commits took 0.9 s of CPU time in a debug build, against 0.8 s in the earlier release build, on a loaded machine.
 The row keys and the IDs of a series are still held, at about 160 bytes for a commit of one row.
 
 A series with a conflict [is still merged at once](../open/long-backlog-memory.md), after the batches before that conflict.

@@ -10,7 +10,7 @@ use anabranch_tree::NodeStore;
 
 use crate::dml::SequenceLog;
 use crate::numbered_tables::NumberingQueries;
-use crate::{NumberedTables, ReadLog, ReadSet, SqlError};
+use crate::{NumberedTables, OperationLog, ReadLog, ReadSet, SqlError};
 
 /// The rows that a transaction has written with the values that they had at its start. No difference
 /// of snapshots shows those writes.
@@ -52,6 +52,8 @@ pub struct Transaction {
     pub read_set: Option<ReadSet>,
     /// What the last statement read. It is recorded only if the caller sets `Some`.
     pub last_reads: Option<ReadSet>,
+    /// The operations of the last statement that has edited rows, from the rows before it.
+    pub last_operations: Option<OperationLog>,
     pub(crate) sequences: SequenceLog,
     pub(crate) numbering: NumberingQueries,
     start_time: i64,
@@ -91,6 +93,7 @@ impl Transaction {
             log_start: None,
             read_set: Some(ReadSet::default()),
             last_reads: None,
+            last_operations: None,
             sequences: SequenceLog::default(),
             numbering: NumberingQueries::default(),
             start_time,
@@ -129,7 +132,7 @@ impl Transaction {
         let start = self.log_start.as_ref().unwrap_or(&self.snapshot);
         self.has_stored_chunks |=
             self.reads.append_log(nodes, reads, [start, &self.snapshot, &snapshot])?;
-        self.snapshot = snapshot;
+        (self.snapshot, self.last_operations) = (snapshot, Some(reads.operations.clone()));
         Ok(())
     }
 

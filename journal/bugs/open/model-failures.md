@@ -17,13 +17,12 @@ inferred the causes from them.
 | 100278 | One side reverts an insert, and the other deletes that row and reverts the delete. That is a conflict only within one version, so `ours` keeps and lists the row only there. The model does not see this difference of the listings, and reports one of the rows |
 | `SEED_9102` | A discarded update of the winning side returns only if a migration separates it from the other updates of its row |
 
-Three failures are errors of the models, and the rows are right in each.
+Two failures are errors of the models, and the rows are right in each.
 
 | Seed | Error of the model |
 |---|---|
 | Command 2350 | It takes the delete of a reinserted issue for a delete of the restored issue of that name, which has another key |
 | Command 2400 | It does not record a statement that assigns a counter, so that value looks like a discarded increment |
-| Token 9608 | It cannot tell whether a pull has stashed an insert before `SET NULL` changed it. If not, the NULL is a part of the insert, and stays when the delete loses |
 
 [Later runs](../../checks/long-runs-of-the-merge.md#the-other-failures) found more of these kinds, and the token seeds 100584 and 101744. [The fixed failures](../../decisions/scope-of-choices.md) have their own page.
 

@@ -8,6 +8,7 @@ mod claim_result;
 mod commit_mode;
 mod concurrent_changes;
 mod connection;
+mod edit_parts;
 mod json;
 mod moved_rows;
 mod numbered_tables;

@@ -15,11 +15,11 @@ use anabranch_tree::{BulkContext, NodeStore};
 use itertools::Itertools;
 
 use super::concurrent_changes::ConcurrentChanges;
+use super::edit_parts::EditParts;
 use super::moved_rows::MovedRows;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneLock, CloneStorage, Update, Workspace, acquire_write_lock};
-use crate::uncommitted::cancel_undone_writes;
 use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
 /// The number of changed rows that are checked or applied together.
@@ -31,6 +31,7 @@ pub(crate) struct OpenTransaction {
     /// The workspace that `rows` started from.
     start: Arc<Workspace>,
     pub rows: Transaction,
+    parts: EditParts,
     /// Present once the transaction holds the clone's lock. It then has the state of `start`.
     update: Option<Update>,
     /// Whether a statement has locked rows, so that `update` must last until the end.
@@ -63,6 +64,7 @@ struct Savepoint {
     start: Arc<Workspace>,
     snapshot: Snapshot,
     reads: ReadLog,
+    parts: EditParts,
     unchanged_row_count: usize,
     claim_result: Option<crate::ResultSet>,
 }
@@ -106,6 +108,7 @@ impl OpenTransaction {
             storage: storage.clone(),
             start,
             rows,
+            parts: EditParts::default(),
             update: None,
             is_lock_kept: false,
             guards: Vec::new(),
@@ -182,6 +185,7 @@ impl OpenTransaction {
     /// Must precede each statement that writes.
     pub fn prepare_write(&mut self) -> Result<()> {
         self.rows.uncommitted_reads = Some(self.start.clone());
+        self.parts.begin_statement(&mut self.rows);
         if self.update.is_none() && self.guards.is_empty() {
             self.guards = self.start.stores.begin_write()?;
         }
@@ -193,6 +197,8 @@ impl OpenTransaction {
         let (nodes, after) = (self.start.stores.get_nodes(), &self.rows.snapshot);
         let result = (self.concurrent_changes.as_ref())
             .map_or(Ok(()), |changes| changes.check_references(nodes, &before, after));
+        let result =
+            result.and_then(|()| self.parts.finish_statement(&self.start, &before, &mut self.rows));
         result.inspect_err(|_| self.rows.snapshot = before)
     }
 
@@ -228,7 +234,7 @@ impl OpenTransaction {
         let mut workspace = locked?;
         let result = change(&mut workspace)?;
         (self.rows.snapshot, self.rows.reads) = (workspace.get_snapshot()?, ReadLog::default());
-        self.start = Arc::new(workspace);
+        (self.start, self.parts) = (Arc::new(workspace), EditParts::default());
         Ok(result)
     }
 
@@ -262,10 +268,12 @@ impl OpenTransaction {
                 }
                 for (savepoint, snapshot) in self.savepoints.iter_mut().zip(saved_snapshots) {
                     (savepoint.start, savepoint.snapshot) = (Arc::clone(&current), snapshot);
+                    savepoint.parts = EditParts::default();
                 }
                 let reads = std::mem::take(&mut self.rows.reads);
                 self.rows.replace_rows(current.get_snapshot()?, rebased, reads);
-                self.start = current;
+                // The rows of the parts lack the other transactions' writes.
+                (self.start, self.parts) = (current, EditParts::default());
             }
             self.update = Some(update);
         }
@@ -273,9 +281,8 @@ impl OpenTransaction {
         let mut workspace = Workspace::clone(&self.start);
         if self.is_changed()? {
             let factory = CommitFactory::new(self.storage.get_options());
-            workspace.set_snapshot(&self.rows.snapshot, &self.rows.reads)?;
+            self.parts.apply_edits(&factory, &mut workspace, &self.rows)?;
             workspace.state.deleted_parents.append_deletes(&self.rows.reads.deleted_parents);
-            cancel_undone_writes(&factory, &mut workspace, &self.start.get_snapshot()?)?;
         }
         Ok(workspace)
     }
@@ -332,6 +339,8 @@ impl OpenTransaction {
         // those that the transaction read.
         self.is_serializable = true;
         self.savepoints.clear();
+        // A claim is accepted or rejected whole, and its guard describes one commit.
+        self.parts = EditParts::default();
         self.lock()?;
         // A version control function or DDL may have taken the lock earlier.
         if self.has_concurrent_changes() {
@@ -372,6 +381,7 @@ impl OpenTransaction {
             start,
             snapshot,
             reads,
+            parts: self.parts.clone(),
             unchanged_row_count: self.list_unchanged_rows().len(),
         });
     }
@@ -399,6 +409,7 @@ impl OpenTransaction {
             )?;
         }
         self.claim_result.clone_from(&self.savepoints[index].claim_result);
+        self.parts.clone_from(&self.savepoints[index].parts);
         if let Some(unchanged) = &mut self.rows.unchanged_rows {
             unchanged.rows.truncate(*unchanged_row_count);
         }

@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 
-use anabranch_history::{Branch, Changeset, Commit, CommitKind, History, RowDelta, TableWrites};
+use anabranch_history::{
+    Branch, Changeset, Commit, CommitKind, History, RowDelta, TableWrites, WriteTarget,
+};
 use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, Snapshot, TableSchema};
 
 use crate::Result;
@@ -39,9 +41,42 @@ pub(crate) fn count_stashed_commits(
         }
         if !is_plain {
             count = index + 1;
+        } else if index > count && has_action_on_inserted_row(history, (head, &rows), commit)? {
+            count = index;
         }
     }
     Ok(count)
+}
+
+/// Returns whether `commit` deletes one of `rows` with an action on a row that they lack. A net change would
+/// not have the state to which that row returns if the delete loses a conflict.
+fn has_action_on_inserted_row(
+    history: &History,
+    (head, rows): (&Branch, &Snapshot),
+    commit: &Commit,
+) -> Result<bool> {
+    let (nodes, [changeset]) = (history.get_nodes(), &commit.changesets[..]) else {
+        return Ok(false);
+    };
+    for operation in history.list_operations(head, commit)? {
+        let (mut has_delete, mut has_inserted_row, mut has_key_change) = (false, false, false);
+        for WriteTarget { row: RowId { table, key }, .. } in &operation.targets {
+            let writes = changeset.tables.iter().find(|(id, _)| id == table);
+            let Some(((_, writes), schema)) = writes.zip(rows.schema.get_table(*table)) else {
+                continue;
+            };
+            let is_committed = rows.get_rows_tree(*table).contains_key(nodes, key)?;
+            match writes.find_delta(nodes, schema, key)? {
+                Some(RowDelta::Insert(_)) => has_key_change = true,
+                Some(RowDelta::Delete(_)) if is_committed => has_delete = true,
+                _ => has_inserted_row |= !is_committed,
+            }
+        }
+        if has_delete && has_inserted_row && !has_key_change {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns whether a later migration of `head` reads or changes a table that `commit` writes.

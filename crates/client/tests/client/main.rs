@@ -70,6 +70,7 @@ mod system_tables;
 mod transactions;
 mod uncaused_actions;
 mod uncommitted;
+mod uncommitted_children;
 mod undo;
 mod undone_key_updates;
 mod undone_values;

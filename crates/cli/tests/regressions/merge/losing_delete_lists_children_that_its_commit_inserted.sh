@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise (merging.md#limits): a choice lists the children that cannot return with their parent, also after a reset.
+# Promise (merging.md#resolving): a choice lists the actions on the children that the losing commit had inserted, also after a reset.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
   CREATE TABLE issues (id INTEGER PRIMARY KEY, owner INTEGER REFERENCES users ON DELETE SET NULL);

@@ -62,11 +62,6 @@ const FIXED_BUGS_DIRECTORY: &str =
 /// The seeds that `journal/bugs/open/model-failures.md` describes.
 const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (
-        9608,
-        "model_misses_stash_before_set_null",
-        "property 4, reference that is NULL without a cause",
-    ),
-    (
         100584,
         "repeated_revert_omits_skipped_insert",
         "property 6, skipped write that is not listed",

@@ -22,12 +22,13 @@ Successive inserted rows can have one key, so each gets a name of its own when i
 
 Appending a log to another looks up both rows of each link in the start's tree. Statements without a foreign key action do no more work.
 
-## What stays open
+## Children that the commit has inserted
 
-A child that the commit of the delete has itself inserted stays as the action left it: absent after `CASCADE`, and without its reference after `SET NULL`.
-The commit has no write with the earlier state, so no amendment can restore it. That was silent, and is now listed: the delete records up to 1,000 such children,
-and a choice that discards it reports them. The rows below a listed row are not listed. A first version named a child by its key at the start of a transaction, which depended on how the
-statements were grouped. A link now keeps the key that the row had when the action ran. None of these options to restore the child was built.
+A child that the commit of the delete had itself inserted stayed as the action left it: absent after `CASCADE`, and without its reference after `SET NULL`.
+The commit had no write with the earlier state, so no amendment could restore it. A first fix only listed up to 1,000 such children, and not the rows below them.
+
+Now a transaction divides its edits before each statement that deletes a committed row with an action on an uncommitted one. The earlier edits become a stashed commit, so the
+children and all rows below them return like committed ones. `reset` keeps that division. A first version also divided the edits for a committed child under a new key, which changed the scope of a choice. No format changes. These options were weighed, and the second was built.
 
 | Option | Drawback |
 |---|---|
@@ -37,7 +38,15 @@ statements were grouped. A link now keeps the key that the row had when the acti
 | Stash the working set only if the child's insert was an earlier transaction | The result would depend on how the statements are grouped, and one transaction would keep the bug |
 | Derive an earlier commit that only inserts the children | Their other parents can be rows of the later commit, so the guard would report those references |
 
+The second option's drawbacks are its cost. A snapshot is cheap to keep, and the edits conflict only as they would in two commits. A statement with foreign key actions looks up the rows of
+its links, if the clone has uncommitted changes. Not timed.
+
+## What stays open
+
+The edits are not divided in a script that the remote runs, beyond 64 stashed commits, or in an explicit transaction during which another one has changed the clone. A claim is
+not divided either. There a losing delete lists up to 1,000 inserted children, as before, and not the rows below them (`merge/restored_parent_lacks_child_of_claim`).
+
 ## Tests
 
 `merge/restored_grandparent_lacks_child_of_transient_parent` and `a_cascade_continues_through_a_parent_that_its_commit_has_inserted`.
-`merge/restored_parent_lacks_child_that_its_delete_inserted` is an expected failure, and `merge/losing_delete_lists_children_that_its_commit_inserted` has the listing.
+`merge/restored_parent_lacks_child_that_its_delete_inserted`, `merge/losing_delete_lists_children_that_its_commit_inserted` and crates/client/tests/client/uncommitted_children.rs have the inserted children.

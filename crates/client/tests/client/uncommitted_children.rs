@@ -1,0 +1,78 @@
+//! A losing delete returns with the children that were still uncommitted when it ran.
+
+use anabranch_client::{ConflictPolicy, Side};
+
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
+use crate::support::Remote;
+
+const SCHEMA: &str = "
+    CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
+    CREATE TABLE issues (id INTEGER PRIMARY KEY, owner INTEGER REFERENCES users ON DELETE SET NULL);
+    CREATE TABLE tokens (id INTEGER PRIMARY KEY, owner INTEGER REFERENCES users ON DELETE CASCADE);
+    CREATE TABLE scopes (id INTEGER PRIMARY KEY, token INTEGER REFERENCES tokens ON DELETE CASCADE)";
+const ROWS: &str = "INSERT INTO users VALUES (1, 'ann'), (2, 'bob')";
+const INSERT: &str = "INSERT INTO issues VALUES (7, 1); INSERT INTO tokens VALUES (8, 1); INSERT INTO scopes VALUES (9, 8)";
+const DELETE: &str = "DELETE FROM users WHERE id = 1";
+const RENAME: &str = "UPDATE users SET name = 'kept' WHERE id = 1";
+const CHILDREN: &str =
+    "SELECT * FROM issues UNION ALL SELECT * FROM tokens UNION ALL SELECT * FROM scopes";
+
+#[test]
+fn children_return_however_the_statements_are_grouped() {
+    let second = "INSERT INTO tokens VALUES (3, 2); DELETE FROM users WHERE id = 2";
+    for edits in [
+        format!("b edit {INSERT}\nb commit {DELETE}"),
+        format!("b commit {INSERT}; {DELETE}"),
+        format!("b commit {INSERT}; {DELETE}\nb reset HEAD~1\nb commit"),
+        format!("b commit {INSERT}; {DELETE}; {second}"),
+        format!("b commit {second}; {INSERT}; {DELETE}; INSERT INTO users VALUES (4, 'dan')"),
+    ] {
+        let script =
+            format!("a push {RENAME}\n{edits}\nb choose theirs\nfresh {CHILDREN} => 7|1, 8|1, 9|8");
+        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn children_return_on_another_clone_and_in_a_pull() {
+    for script in [
+        format!(
+            "a push {INSERT}; {DELETE}\nb commit {RENAME}\nb choose ours\nb {CHILDREN} => 7|1, 8|1, 9|8"
+        ),
+        format!(
+            "a push {RENAME}\nb edit {INSERT}; {DELETE}\nb pull theirs\nb {CHILDREN} => 7|1, 8|1, 9|8"
+        ),
+    ] {
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn divided_commit_is_delivered_and_reverted_whole() {
+    let script = format!(
+        "a push UPDATE users SET name = 'ben' WHERE id = 2
+         b push {INSERT}; {DELETE}
+         fresh SELECT count(*), count(owner) FROM (SELECT * FROM issues UNION ALL SELECT * FROM tokens) => 1|0
+         b revert HEAD
+         b sync
+         fresh {CHILDREN}
+         fresh SELECT name FROM users => ann, ben"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn savepoint_undoes_a_division_of_an_explicit_transaction() {
+    let remote = Remote::start(&[SCHEMA], ROWS);
+    let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+    first.commit_sql(RENAME);
+    first.try_sync().unwrap();
+    let mut connection = second.connect_sql().unwrap();
+    let sql = format!(
+        "BEGIN; {INSERT}; SAVEPOINT inserted; INSERT INTO tokens VALUES (3, 1); {DELETE}; ROLLBACK TO inserted; {DELETE}; COMMIT"
+    );
+    sql.split("; ").for_each(|statement| _ = connection.query(statement, &[]).unwrap());
+    second.commit("edits").unwrap();
+    second.repository.sync(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+    assert_eq!(second.query(CHILDREN), "7|1, 8|1, 9|8");
+}

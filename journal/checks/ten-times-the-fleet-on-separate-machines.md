@@ -55,7 +55,7 @@ Ten of 3,964 scheduled syncs failed as `unavailable`. The hypervisor took 29% of
 | Peaks | Disk at the start | Peak disk | Peak memory |
 |---|---|---|---|
 | Nodes | 5.4 GB | 20 to 22 GB | 3.7 to 6.2 GB |
-| Hosts | 5.1 GB | 18 to 23.5 GB | 1.9 to 2.6 GB |
+| Hosts | 5.4 GB | 18 to 23.5 GB | 1.9 to 2.6 GB |
 
 **Why the last ones were last.** All 40 of the slowest syncs were due during their own clone's upgrade, whose late commits waited in the leader's [one queue](../decisions/late-waves.md).
 From the staging of the backfill on, a pass of a preparation took 100 to 235 ms instead of 5 to 18 ms, and the queue accepted about 100 pushes a second. It reached its bound of 4,096 pushes at 472 s, and the leader
@@ -67,3 +67,50 @@ The hosts' highest peaks of disk use came after the load had ended, during a col
 ## Second run (7431b6bc)
 
 **Question.** The collector now starts earlier and frees segments while it copies, which was measured on an uncapped disk at 5 million rows. Does that bound the peaks on capped disks, where a collection takes minutes, and what does it cost the syncs?
+
+**It converged without a forced switch, all 14 checks passed, and no sync failed.** Hosts peaked at 18 GB of disk and 1.9 GB of memory. These were other machines, and better ones: the hypervisor took 15% of the busiest node's time.
+Two echoes took 6.9 ms at the median and 51 ms at p99, so with the process and two disk syncs **the limit is 11 ms at the median and 55 ms at p99**.
+
+| Requests of the 204 real clones | Count | p50 | p99 | Maximum | Times the limit: p50, p99 |
+|---|---|---|---|---|---|
+| **All syncs** | 4,238 | **42 ms** | **1.4 s** | 17 s | 3.8, 26 |
+| Without a conflict or an own upgrade | 3,801 | 41 ms | 0.98 s | 2.2 s | |
+| During the clone's own upgrade | 35 | 2.4 s | 17 s | 17 s | |
+| Upgrade until acknowledged | 373 | 0.31 s | 23 s | 64 s | |
+
+| Phase, in seconds from the start | Half of the machines | Last |
+|---|---|---|
+| A node has built the rekey, from 116 | 264 | 296 |
+| The switch to the rekey, which waited for the stores | 362 | |
+| The switch to the backfill, from 440 | 460 | |
+| All clones of a host have synced at version 3, after their random delays | 565 | 568 |
+| A host has verified its rows | 695 | 709 |
+
+| Seconds | Phase | Sync p50 of each 30 s | p99 | Median host: computing, waiting for the disk, idle | Busiest node: computing, stolen |
+|---|---|---|---|---|---|
+| 0 to 120 | Steady | 24 to 30 ms | 0.14 to 0.6 s | 8 to 15%, 2 to 3%, 83 to 89% | 40 to 48%, 10 to 11% |
+| 120 to 360 | All machines build the rekey | 31 to 118 ms | 0.4 to 1.8 s | 28 to 47%, 2 to 16%, 46 to 61% | 43 to 53%, 2 to 48% |
+| 360 to 420 | Late commits through the rekey | 40 to 85 ms | 0.6 to 0.9 s | 9 to 18%, 1 to 3%, 76 to 88% | 28 to 30%, 43 to 52% |
+| 420 to 510 | Late commits beside and through the backfill | 37 to 73 ms | 2.4 to 11 s | 17 to 34%, 2 to 12%, 52 to 81% | 44 to 62%, 4 to 22% |
+| 510 to 600 | The killed leader, and the last upgrades | 27 to 44 ms | 0.13 to 0.7 s | 17 to 24%, 3 to 4%, 70 to 78% | 40 to 53%, 6 to 17% |
+
+| Mean ms of a sync | Total | Late start | Process | Computing | Remote | Disk sync | Lock | Other |
+|---|---|---|---|---|---|---|---|---|
+| Fastest 90% | 54 | 0.5 | 5.5 | 12 | 27 | 3.2 | 2.6 | 3.1 |
+| Next 9% | 505 | 40 | 6.4 | 22 | 361 | 11 | 52 | 12 |
+| Slowest 1% | 4,185 | 3,543 | 5.5 | 16 | 557 | 19 | 38 | 6.6 |
+
+| Peaks | Disk at the start | Peak disk, first run | Peak disk, this run | Peak memory |
+|---|---|---|---|---|
+| Nodes | 5.4 GB | 20 to 22 GB | 15.5 to 16.5 GB | 3.4 to 4.1 GB |
+| Hosts | 5.4 GB | 18 to 23.5 GB | 15.9 to 18.0 GB | 1.4 to 1.9 GB |
+
+**Why the last ones were last.** Of the 43 slowest syncs, 23 waited for their own clone's upgrade, around the switch to the backfill. The leader's queue held under 500 pushes at each sample then, so most of that wait was on the hosts, which I did not profile.
+Another 14 waited longest for the remote, for about 1.7 s, while the nodes built the rekey on their capped disks.
+
+**The lower p99 is not a gain of the code.** The first run's switch came 28 s before the clones' scheduled upgrades, so its wave had about 15,000 more late commits, and its leader was slower.
+The queue of late pushes is unchanged, and its passes still took up to 121 ms. It has no margin at this rate.
+
+## Sixty million rows
+
+**Question.** A rollout peaks at about three times the store, which is 33 GB at 60 million rows, so it should not fit on these disks. Does it then stop with a clear error, while the syncs continue and no disk fills?

@@ -3,7 +3,7 @@
 //! The merge names them for a conflict of writes. For a constraint they follow from its rows and
 //! columns, along each row's *path*: its key, and the keys of its sources at older versions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use anabranch_table::{ColumnId, ForeignKeyAction, RowId, SchemaVersion, Snapshot};
@@ -15,7 +15,7 @@ use super::sides::Sides;
 use crate::base_view::LineageView;
 use crate::history::get_table;
 use crate::stamp::Stamp;
-use crate::{Conflict, ConflictKind, Origin, Result, WriteTarget};
+use crate::{Branch, Conflict, ConflictKind, Origin, Result, WriteTarget};
 
 /// The keys and cells that a conflict names.
 #[derive(Default)]
@@ -279,11 +279,20 @@ impl Sides<'_> {
                     for source in
                         LineageView::new(merge.history, branch).list_sources(version, &row)?
                     {
+                        let inputs = self.map_added_columns(
+                            branch,
+                            version,
+                            [&source.row, &row],
+                            columns.as_deref(),
+                        )?;
                         // A column that a migration computes in place usually depends on its old value.
                         let find_column = |&column: &ColumnId| {
                             let copy = source.copied_columns.iter().find(|it| it.0 == column);
-                            copy.map(|it| it.1)
-                                .or((source.row.table == row.table).then_some(column))
+                            copy.map(|it| it.1).or(inputs.get(&column).copied()).or((source
+                                .row
+                                .table
+                                == row.table)
+                                .then_some(column))
                         };
                         let columns = columns.as_ref().map(|it| it.iter().filter_map(find_column));
                         sources.insert((source.row.clone(), columns.map(Vec::from_iter)));
@@ -301,6 +310,34 @@ impl Sides<'_> {
             (version, pending) = (SchemaVersion(version.0 - 1), Vec::from_iter(sources));
         }
         Ok((cells.into_iter().unique().collect(), keys.into_iter().unique().collect()))
+    }
+
+    /// Returns, for those of `columns` that the migration to `version` adds to the table of `row` and fills
+    /// from one column of its `source`, that column.
+    fn map_added_columns(
+        &self,
+        branch: &Branch,
+        version: SchemaVersion,
+        [source, row]: [&RowId; 2],
+        columns: Option<&[ColumnId]>,
+    ) -> Result<BTreeMap<ColumnId, ColumnId>> {
+        let (history, mut inputs) = (self.merge.history, BTreeMap::new());
+        let Some(columns) = columns.filter(|_| source.table == row.table) else {
+            return Ok(inputs);
+        };
+        let older = history.get_schema(branch, SchemaVersion(version.0 - 1))?;
+        let table = get_table(&older, row.table)?;
+        for &column in columns.iter().filter(|id| table.get_column(**id).is_none()) {
+            let plan = history.get_plan(branch, version)?;
+            let flow = plan.get_data_flow();
+            if let Ok((id, input)) = flow.trace_column(row.table, column).into_iter().exactly_one()
+                && id == row.table
+                && !flow.is_looked_up(id)
+            {
+                inputs.insert(column, input);
+            }
+        }
+        Ok(inputs)
     }
 }
 

@@ -41,11 +41,11 @@ const DEFAULT_SEEDS: &str = "0..2000";
 /// How often each excuse of the oracle applies in the histories of [`DEFAULT_SEEDS`].
 const EXPECTED_EXCUSES: &[(&str, u64)] = &[
     ("conflicts for a changed key", 1167),
-    ("conflicts for a redirected key", 173),
+    ("conflicts for a redirected key", 176),
     ("conflicts for a removed row with a late update", 194),
     ("conflicts for a reused key", 690),
     ("conflicts for a row with an amended source", 12),
-    ("conflicts for an amended row", 18397),
+    ("conflicts for an amended row", 18408),
     ("omissions beside a conflict on such a key", 183),
 ];
 const MAX_THREAD_COUNT: usize = 12;

@@ -15,7 +15,7 @@ A lazy clone cannot pull a retired version. The adoption ignored that refusal an
 ## Fix
 
 The statements read the remote's rows at the upgrade to the first live version, if the clone has no work, only upgrade entries lie in between, and no later
-step changes what they read. Otherwise they read the clone's own rows if it has missed no commit. If it has, `migrate` refuses, and a new clone is needed.
+step changes what they read. Otherwise they read the clone's own rows if it has missed no commit. If it has, `migrate` refuses. A [later fix](retired-lazy-clone-could-not-fill-local-table.md) refines these rules.
 
 ## Attempts that failed
 

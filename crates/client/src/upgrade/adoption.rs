@@ -1,5 +1,7 @@
 //! Upgrades a clone with the remote's stored result of a migration that it cannot reproduce.
 
+mod retired_rows;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
 use anabranch_migrate::{MigrationFile, Plan, compute_chain_hash};
@@ -7,7 +9,8 @@ use anabranch_mirror::MissingHistory;
 use anabranch_protocol::Migrations;
 use anabranch_table::{SchemaVersion, Snapshot};
 
-use super::local_tables::{adopt_local_tables, adopt_local_tables_from_later_version};
+use self::retired_rows::upgrade_lazy_local_tables;
+use super::local_tables::adopt_local_tables;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::keep_undeliverable_commits;
@@ -100,9 +103,6 @@ pub(super) fn adopt_version(
 }
 
 /// Moves the local tables to the version of `published`, the state at an upgrade entry.
-///
-/// A lazy clone cannot pull a retired version. Its local statements therefore read the rows of `published`
-/// or its own, whichever equal those of a full clone. If neither do, the result is an error.
 fn upgrade_local_tables(
     update: &mut Update,
     migrations: &Migrations,
@@ -119,36 +119,7 @@ fn upgrade_local_tables(
     if update.state.mode.is_lazy
         && let Some((&first, &last)) = reading_versions.first().zip(reading_versions.last())
     {
-        // Two states have equal offsets if only upgrade entries lie between them.
-        let compute_offset =
-            |index: u64, version: SchemaVersion| index.checked_sub(version.0.into());
-        let find_upgrade_offset = |version: SchemaVersion| {
-            compute_offset(migrations.chain.get(version.0 as usize - 1)?.entry_index, version)
-        };
-        let (nodes, state) = (update.stores.get_nodes(), &update.state.branch);
-        let has_pulled_all =
-            find_upgrade_offset(last) == compute_offset(state.published.index, own_version);
-        let has_work = update.get_working_set().is_dirty()
-            || !list_pending_commits(nodes, update.get_head(), state, state.published.index)?
-                .is_empty();
-        if !has_work && find_upgrade_offset(first) == find_upgrade_offset(published.get_version()) {
-            let start = (**update).clone();
-            if adopt_local_tables_from_later_version(update, published)? {
-                return Ok(());
-            }
-            **update = start;
-        }
-        if !has_pulled_all {
-            return Err(Error::refuse_with_hint(
-                ErrorCode::SchemaVersion,
-                format!(
-                    "migration {last} fills a local table from rows of a retired version, which this \
-                     lazy clone has not pulled and the remote no longer serves"
-                ),
-                "run `anabranch clone` into another directory; this clone keeps its local tables and \
-                 its commits, which `anabranch show` prints",
-            ));
-        }
+        return upgrade_lazy_local_tables(update, migrations, published, (first, last));
     }
     // A damaged clone may lack the rows of a retired version.
     let input = match own_version < migrations.first_live_version && reading_versions.is_empty() {

@@ -105,7 +105,7 @@ impl<'a> StepExecutor<'a> {
 
     /// Computes the step from its input alone.
     pub fn run(&self) -> StepResult<StepState> {
-        if self.nodes.get_fetcher().is_some() && !self.step.is_local {
+        if self.context.has_fetch_limit() && !self.step.is_local {
             let tables = std::collections::BTreeSet::from_iter(self.step.list_read_tables());
             let row_count = tables.into_iter().map(|it| get_rows_tree(self.tables, it).len()).sum();
             if row_count > crate::error::MAX_FETCHED_ROW_COUNT {

@@ -76,6 +76,21 @@ impl FailureLog {
         failure.map_or(Ok(()), |failure| Err(failure.clone().into()))
     }
 
+    /// Runs `attempt` within this thread's operation. Returns `None` if its first failed fetch was that of an
+    /// expired root. The operation then continues without that failure, so the caller must discard every effect
+    /// of `attempt`.
+    pub fn run_unless_expired<T>(
+        &self,
+        attempt: impl FnOnce() -> T,
+    ) -> Result<Option<T>, StoreError> {
+        self.require_no_failure(u64::MAX)?;
+        let value = attempt();
+        let mut contents = self.0.lock();
+        let expiry = (contents.operations.get_mut(&std::thread::current().id()))
+            .and_then(|record| record.first_failure.take_if(|it| it.0 == ErrorCode::RootExpired));
+        Ok(expiry.is_none().then_some(value))
+    }
+
     pub(super) fn record_failure(&self, error: &StoreError) {
         let (mut contents, thread) = (self.0.lock(), std::thread::current().id());
         let failure = Failure(error.get_code(), error.to_string());

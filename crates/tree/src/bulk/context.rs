@@ -80,6 +80,7 @@ pub struct BulkContext {
     evaluation_limits: Option<EvaluationLimits>,
     /// The limit of [`Self::with_work_limit`].
     row_budget: Option<Arc<WorkBudget>>,
+    has_fetch_limit: bool,
 }
 
 impl BulkContext {
@@ -98,6 +99,7 @@ impl BulkContext {
             cancellation_flag: None,
             evaluation_limits: None,
             row_budget: None,
+            has_fetch_limit: true,
         }
     }
 
@@ -172,6 +174,16 @@ impl BulkContext {
     /// Returns the limits of [`BulkContext::with_evaluation_limits`].
     pub fn get_evaluation_limits(&self) -> Option<&EvaluationLimits> {
         self.evaluation_limits.as_ref()
+    }
+
+    /// Lets a job read tables of any size through a node store that fetches their chunks.
+    pub fn without_fetch_limit(self) -> Self {
+        Self { has_fetch_limit: false, ..self }
+    }
+
+    /// Returns whether the node store fetches chunks, and a job must therefore refuse a large input.
+    pub fn has_fetch_limit(&self) -> bool {
+        self.has_fetch_limit && self.nodes.get_fetcher().is_some()
     }
 
     /// Makes [`Self::add_work`] fail once this context and its clones have counted `row_count` rows.

@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
 # A lazy clone without work, which has pulled every commit, leaves a retired version by following the hints of its errors.
 # Promise (lazy-clones#limits): `migrate` takes the remote's result; `fetch --complete` cures `limit`.
-# Cause: the fallback of `upgrade_local_tables` computes the whole run, and `fetch --complete` refuses a retired version.
-# Each hint names the other command. CONTROL=1 omits the retirement.
+# CONTROL=1 omits the retirement.
 . "$(dirname "$0")/../common.sh"
 export ANABRANCH_DAEMON=off
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY, v TEXT)" \

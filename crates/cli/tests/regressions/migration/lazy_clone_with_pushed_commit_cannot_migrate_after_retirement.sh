@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A lazy clone whose only work is an acknowledged claim migrates from a retired version, although the migration fills a local table.
 # Promise (lazy-clones#limits): `migrate` is refused only with unpushed work or changed inputs, and only if the clone's rows lack commits.
-# Cause: `upgrade_local_tables` counts pushed but unpulled commits as work, and their entries as missed. CONTROL=1 syncs after the claim.
+# CONTROL=1 syncs after the claim.
 . "$(dirname "$0")/../common.sh"
 export ANABRANCH_DAEMON=off
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY, v TEXT)" "INSERT INTO t VALUES (1, 'old')" a

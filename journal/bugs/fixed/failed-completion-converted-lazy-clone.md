@@ -15,7 +15,7 @@ The command shared the rule of a repair, which keeps what remains of a branch th
 ## Fix
 
 The command refuses without a change, and its hint names `sync --migrate` or the merge of the branch. It still converts the clone if the remote has lost
-the history of the current branch, because `push --recover` needs a full clone. A remote branch that was deleted and created again looks the same.
+the history of the current branch, because `push --recover` needs a full clone. A [later fix](completion-took-recreated-branch-for-restore.md) tells that from a branch that was deleted and created again.
 
 ## Attempts that failed
 

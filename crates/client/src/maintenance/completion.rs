@@ -7,7 +7,7 @@ use anabranch_mirror::VersionRange;
 
 use super::repair::{BranchFailure, restore_branches};
 use crate::connections::ConnectionCache;
-use crate::storage::{CloneLock, CloneStorage};
+use crate::storage::{CloneLock, CloneStorage, Workspace};
 use crate::{Error, ErrorCode, Result, SyncReport};
 
 /// Implements [`crate::Repository::fetch_complete`].
@@ -38,10 +38,10 @@ pub(crate) fn complete_clone(
             restore_branches(storage, connections, &lock, &stores, &state)?;
         if let Some(branch_failure) = branch_failure {
             // After a restore of the remote, only a full clone can run `push --recover`.
-            if branch_failure.branch_name != state.branch_name
-                || branch_failure.cause.get_code() != ErrorCode::HistoryMismatch
-            {
-                return Err(create_refusal(&branch_failure, &state.branch_name));
+            let is_restored = branch_failure.cause.get_code() == ErrorCode::HistoryMismatch
+                && !is_upstream_replaced(connections, &update, &branch_failure.branch_name)?;
+            if branch_failure.branch_name != state.branch_name || !is_restored {
+                return Err(create_refusal(&branch_failure, &state.branch_name, is_restored));
             }
             failure = Some(branch_failure.explain(&update));
         }
@@ -58,12 +58,27 @@ pub(crate) fn complete_clone(
     Ok(SyncReport { bytes_received, ..SyncReport::default() })
 }
 
-/// Returns the error for a clone that stays lazy because of `failure`.
-fn create_refusal(failure: &BranchFailure, current_branch_name: &str) -> Error {
+/// Returns whether the upstream of the branch `name` was deleted, and another remote branch has its name.
+fn is_upstream_replaced(
+    connections: &ConnectionCache,
+    workspace: &Workspace,
+    name: &str,
+) -> Result<bool> {
+    let (Workspace { stores, state, .. }, saved) = (workspace, workspace.read_saved_branches()?.0);
+    let upstream = saved.get(name).unwrap_or(&state.branch).upstream.as_ref();
+    let Some(upstream) = upstream.filter(|it| it.branch_id.is_some()) else { return Ok(false) };
+    let remote = connections.get_anonymous_branch(stores, state, upstream.clone())?;
+    let branches = remote.client.get_database_status()?.branches;
+    Ok(branches.iter().any(|it| it.name == upstream.branch && upstream.differs_from(it.id)))
+}
+
+/// Returns the error for a clone that stays lazy because of `failure`. `is_restored` says whether a restore
+/// of the remote can explain it.
+fn create_refusal(failure: &BranchFailure, current_branch_name: &str, is_restored: bool) -> Error {
     let BranchFailure { branch_name: name, cause } = failure;
     let step = match (cause.get_code(), name == current_branch_name) {
         (ErrorCode::SchemaVersion, true) => "run `anabranch sync --migrate`".to_owned(),
-        (ErrorCode::HistoryMismatch, _) => {
+        _ if is_restored => {
             format!("if the remote was restored from a backup, run `anabranch switch {name}`")
         }
         _ => format!(

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # After `fetch --complete` has failed for a branch that the remote has deleted and created again, main can merge that branch.
 # Promise (lazy-clones): a failed fetch leaves no partial change, and the completed clone has the same rows and work.
-# Cause: `complete_clone` takes `history_mismatch` for a restore, and converts the clone. CONTROL=1 omits the command.
+# CONTROL=1 omits the command.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" "$(render_series 5000) INSERT INTO t SELECT i, printf('%050d', i) FROM series" a
 export ANABRANCH_DAEMON=off

@@ -67,6 +67,8 @@ pub(super) struct Exchange<'a> {
     pub unpulled_resolution_count: u64,
     /// The commits of the remote's resolutions that `report` has.
     pub reported_resolutions: BTreeSet<CommitId>,
+    /// The commits that the clone has made for the policy of this operation.
+    pub own_resolutions: BTreeSet<CommitId>,
     /// Whether the caller shows the report, so that it can have the resolutions of earlier pushes.
     pub is_reported: bool,
 }
@@ -92,6 +94,7 @@ impl<'a> Exchange<'a> {
             has_seen_change: false,
             unpulled_resolution_count: 0,
             reported_resolutions: BTreeSet::new(),
+            own_resolutions: BTreeSet::new(),
             is_reported: false,
         })
     }

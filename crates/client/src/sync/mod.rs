@@ -32,7 +32,7 @@ mod sent_commits;
 mod upstream;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::HistoryError;
+use anabranch_history::{Commit, CommitKind, HistoryError};
 use anabranch_mirror::MissingHistory;
 
 pub use self::clone::CloneRequest;
@@ -211,8 +211,38 @@ impl Update {
 }
 
 /// Runs `steps`. If they have moved commits to a branch, they run again for the other commits. The
-/// first error is still the result, because no later command repeats it.
-/// The report also has the recorded outcomes of `scope`, and needs [`deliver_report`].
+/// first error is still the result, because no later command repeats it. That does not apply to resolutions
+/// of this operation's policy, which the second run makes again.
+fn run_past_undeliverable_commits(
+    exchange: &mut Exchange,
+    steps: &impl Fn(&mut Exchange) -> StepResult<()>,
+) -> Result<()> {
+    let result = exchange.run_with_restarts(steps);
+    let Err(Error::SchemaVersion(VersionError::Undeliverable { commits, branch, .. })) = &result
+    else {
+        return result;
+    };
+    if commits.is_empty() || !commits.iter().all(|id| exchange.own_resolutions.remove(id)) {
+        exchange.run_with_restarts(steps).ok();
+        return result;
+    }
+    let repeated = run_past_undeliverable_commits(exchange, steps);
+    // A merge replaces the resolutions by grafts only while the branch keeps them.
+    let is_kept = |commit: &Commit| {
+        commits.contains(&commit.id()) && !matches!(commit.kind, CommitKind::Graft { .. })
+    };
+    if exchange.update.state.branch_name != exchange.remote.get_name()
+        || exchange.update.list_unacknowledged_commits()?.iter().any(|it| is_kept(&it.commit))
+    {
+        return result;
+    }
+    let mut branches = exchange.update.read_saved_branches()?;
+    branches.0.remove(branch);
+    exchange.update.write_saved_branches(&branches).and(repeated)
+}
+
+/// Runs `steps` by [`run_past_undeliverable_commits`]. The report also has the recorded outcomes of `scope`,
+/// and needs [`deliver_report`].
 fn run_steps(
     update: Update,
     connections: &ConnectionCache,
@@ -222,11 +252,7 @@ fn run_steps(
 ) -> Result<SyncReport> {
     Exchange::run_operation(update, connections, remote, LockPolicy::Release, |exchange| {
         exchange.is_reported = scope != ReportScope::Nothing;
-        let result = exchange.run_with_restarts(&steps).inspect_err(|error| {
-            if let Error::SchemaVersion(VersionError::Undeliverable { .. }) = error {
-                exchange.run_with_restarts(&steps).ok();
-            }
-        });
+        let result = run_past_undeliverable_commits(exchange, &steps);
         let result = result.map_err(|error| {
             let branch = exchange.update.state.branch.clone();
             keep_repeated_commits(exchange.update, &branch, error)

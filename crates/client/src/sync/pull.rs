@@ -180,8 +180,15 @@ fn merge_mirror(
 ) -> Result<()> {
     require_common_chain(exchange.update.get_head(), mirror.branch.get_chain(), "the remote")?;
     require_last_entry(exchange.update, mirror)?;
-    let Exchange { update, connections, report, is_first_push, unpulled_resolution_count, .. } =
-        exchange;
+    let Exchange {
+        update,
+        connections,
+        report,
+        is_first_push,
+        unpulled_resolution_count,
+        own_resolutions,
+        ..
+    } = exchange;
     let is_undeliverable =
         |it: &Commit| update.get_history().require_deliverable(&mirror.branch, it).is_err();
     let commits = update.read_unacknowledged_commits()?.map_ok(|pending| pending.commit);
@@ -208,6 +215,7 @@ fn merge_mirror(
             .without_fetching()
             .with_uncommitted_refusals(uncommitted_refusals);
         let merged = merging.with_accepted_consequences(is_only_author).run(policy)?;
+        own_resolutions.extend(merged.commit.filter(|_| merged.resolved_conflict_count > 0));
         report.record_resolution(update, merged.resolved_conflict_count, merged.writes)?;
         // The commits that the merge found in the mirror were delivered by an unanswered push.
         known_count += pending.visible_count.saturating_sub(merged.merged_commit_count);

@@ -168,6 +168,19 @@ impl Branch {
         Ok(encoded_entries.map(|encoded| Ok(Entry::from_record(&encoded?)?)))
     }
 
+    /// Returns the held entries up to `last_index`, newest first. It reads no chunk before the first is requested,
+    /// and never those at the start of the log in advance.
+    pub fn read_held_entries_backward(
+        &self,
+        nodes: &NodeStore,
+        last_index: u64,
+    ) -> impl Iterator<Item = Result<Entry>> + use<> {
+        let (nodes, log) = (nodes.clone(), self.log.clone());
+        let read =
+            move || read_records(&nodes, &log, 1..=last_index, Direction::Backward, usize::MAX);
+        std::iter::once_with(read).flatten().map(|encoded| Ok(Entry::from_record(&encoded?)?))
+    }
+
     /// Adds older `entries`, oldest first, that end directly before the first held entry. The hash
     /// chain verifies them. A merge or a rewind reads them only after [`Branch::retain_trees`].
     pub fn prepend_entries(&mut self, nodes: &NodeStore, entries: &[Entry]) -> Result<()> {

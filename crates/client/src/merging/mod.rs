@@ -23,6 +23,7 @@ pub(crate) use self::resolve::{resolve_conflicts, resolve_with_sql};
 use anabranch_base::ErrorCode;
 pub use anabranch_history::Side;
 use anabranch_history::{Branch, CommitId, Conflict};
+use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_store::ChunkHash;
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, NodeStore};
@@ -303,6 +304,21 @@ pub(crate) fn merge_revision(
     let source = MergeSource::Branch { name: revision.to_owned(), state };
     let result = Merging::new(&mut update, connections, source).run(policy);
     let result = result.map_err(|error| keep_repeated_commits(&mut update, &checkout.state, error));
+    if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::RootExpired)
+        && is_upstream_deleted(&update, connections, &checkout.state)
+    {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::RootExpired,
+            format!(
+                "this lazy clone has not fetched all commits of {revision:?}, and the remote has \
+                 deleted that branch"
+            ),
+            format!(
+                "print the rows of its unpushed commits with `anabranch show {revision}`, \
+                 `anabranch show {revision}~1` and so on, and write them again"
+            ),
+        ));
+    }
     if result.as_ref().is_ok_and(|report| report.merged_commit_count == 0) {
         require_complete_merge(&update, revision, &checkout.state)?;
     }
@@ -313,6 +329,20 @@ pub(crate) fn merge_revision(
         Err(_) => finish_merge(update, &work_versions)?,
     }
     result
+}
+
+/// Returns whether the remote answers that the upstream of `branch` is gone, or is another branch of its name.
+fn is_upstream_deleted(
+    workspace: &Workspace,
+    connections: &ConnectionCache,
+    branch: &BranchState,
+) -> bool {
+    let Workspace { stores, state, .. } = workspace;
+    let is_deletion = |code| matches!(code, ErrorCode::NotFound | ErrorCode::HistoryMismatch);
+    branch.upstream.as_ref().is_some_and(|it| it.branch != DEFAULT_BRANCH)
+        && (connections.get_origin_branch(stores, state, branch))
+            .and_then(|mut remote| remote.require_entry(stores, branch.published))
+            .is_err_and(|error| is_deletion(error.get_code()))
 }
 
 /// Records a stopped pull of `mirror`, with the `conflicts` that the next migration has with the

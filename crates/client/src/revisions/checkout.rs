@@ -17,7 +17,7 @@ use anabranch_table::{SchemaVersion, Snapshot, TableId};
 use anabranch_tree::{Direction, NodeStore};
 
 use super::diff::{is_merge_commit, list_commit_parts};
-use super::entries::EntryReader;
+use super::entries::{EntryReader, read_held_entries};
 use super::selection::{Selection, select_ancestors, select_earlier_commits, select_state};
 use super::state_id::StateId;
 use super::unknown_tables::{graft_irreproducible_commits, list_unknown_tables};
@@ -79,8 +79,7 @@ impl FoundCommit {
         if accepted.commit.schema_version != branch.get_version() {
             return Ok(false);
         }
-        let indexes = branch.find_first_held_index(nodes)?..=u64::MAX;
-        for entry in branch.read_entries(nodes, indexes, Direction::Backward)? {
+        for entry in read_held_entries(nodes, branch, &self.source.state, branch.get_tip().index) {
             let entry = entry?;
             if !(entry.first_position..).zip(&entry.commits).all(|(position, other)| {
                 other.commit.id() == accepted.commit.id() || accepted.descends_from(other, position)

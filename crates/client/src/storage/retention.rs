@@ -4,15 +4,14 @@
 //! root. The chunks are found by making those reads. They form paths from the branch's trees, so garbage
 //! collection keeps them for as long as the branch has that root.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use anabranch_history::{
-    BULK_ROW_COUNT, Branch, Changeset, Commit, CommitContent, History, TableWrites,
-};
+use anabranch_history::{Branch, Changeset, Commit, CommitContent, History, TableWrites};
+use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_sql::ReadLog;
 use anabranch_store::{Chunk, ChunkHash, ChunkStore, StoreError};
-use anabranch_tree::NodeStore;
+use anabranch_tree::{Direction, NodeStore};
 use parking_lot::Mutex;
 
 use super::{WorkingSet, Workspace};
@@ -27,15 +26,47 @@ const NODE_CACHE_SIZE: usize = 32 << 20;
 /// the remote rebuilds the root.
 const MAX_REREAD_ROW_COUNT: usize = 128;
 
-/// Records the chunks that are read through it.
+/// The bytes of recorded chunks at which they are written, so that a bulk write needs constant memory.
+const MAX_RECORDED_SIZE: usize = 16 << 20;
+
+/// The most entries of other clones that one pull of a branch other than the default one retains.
+const MAX_RETAINED_ENTRY_COUNT: u64 = 256;
+
+/// Copies the chunks that are read through it to `destination`.
 struct RecordingStore {
     inner: Arc<dyn ChunkStore>,
-    chunks: Mutex<HashMap<ChunkHash, Chunk>>,
+    /// A copy in the state file would not last, because a stored root does not lead to it.
+    destination: Arc<dyn ChunkStore>,
+    recording: Mutex<Recording>,
+}
+
+#[derive(Default)]
+struct Recording {
+    chunks: HashMap<ChunkHash, Chunk>,
+    size: usize,
+    /// The first failure of a write, which the read that caused it cannot return.
+    error: Option<StoreError>,
 }
 
 impl RecordingStore {
     fn record_chunk(&self, chunk: &Chunk) {
-        self.chunks.lock().insert(chunk.hash(), chunk.clone());
+        let mut recording = self.recording.lock();
+        recording.chunks.insert(chunk.hash(), chunk.clone());
+        recording.size += chunk.payload().len();
+        if recording.size >= MAX_RECORDED_SIZE {
+            recording.error = self.write_chunks(std::mem::take(&mut *recording)).err();
+        }
+    }
+
+    fn write_chunks(&self, recording: Recording) -> Result<(), StoreError> {
+        recording.error.map_or(Ok(()), Err)?;
+        let mut chunks = Vec::new();
+        for (hash, chunk) in recording.chunks {
+            if !self.destination.contains_chunk(&hash)? {
+                chunks.push(chunk);
+            }
+        }
+        if chunks.is_empty() { Ok(()) } else { self.destination.put_chunks(&chunks) }
     }
 }
 
@@ -77,7 +108,8 @@ impl Workspace {
         let (nodes, mut reader) = (self.stores.get_nodes(), self.clone());
         let store = Arc::new(RecordingStore {
             inner: Arc::clone(nodes.get_chunk_store()),
-            chunks: Mutex::default(),
+            destination: self.stores.shared.clone(),
+            recording: Mutex::default(),
         });
         let mut recording_nodes = NodeStore::with_cache_size(store.clone(), NODE_CACHE_SIZE)
             .with_fetcher(nodes.get_fetcher().cloned());
@@ -88,18 +120,7 @@ impl Workspace {
         let context = self.get_history().get_context().clone();
         reader.stores.history = History::new(context.with_nodes(&recording_nodes));
         reader.read_delivery_inputs(saved)?;
-
-        let mut chunks = Vec::new();
-        for (hash, chunk) in std::mem::take(&mut *store.chunks.lock()) {
-            // A copy in the state file would not last, because a stored root does not lead to it.
-            if !self.stores.shared.contains_chunk(&hash)? {
-                chunks.push(chunk);
-            }
-        }
-        if !chunks.is_empty() {
-            self.stores.shared.put_chunks(&chunks)?;
-        }
-        Ok(())
+        Ok(store.write_chunks(std::mem::take(&mut *store.recording.lock()))?)
     }
 
     /// Reads the schemas and the end of the log, as a push and a pull do.
@@ -112,7 +133,7 @@ impl Workspace {
 
     /// Records the uncommitted changes as a commit does, unless a table has more than `max_row_count`.
     /// Returns whether it did.
-    fn read_commit_inputs(&self, max_row_count: usize) -> Result<bool> {
+    fn read_commit_inputs(&self, max_row_count: Option<usize>) -> Result<bool> {
         let WorkingSet { tables, reads, .. } = self.get_working_set();
         if tables.is_empty() {
             return Ok(true);
@@ -131,24 +152,90 @@ impl Workspace {
             commit,
             &saved.get_snapshot()?,
         )?;
-        self.read_change_inputs(&start, &ReadLog::default(), BULK_ROW_COUNT)
+        self.read_change_inputs(&start, &ReadLog::default(), None)
     }
 
     fn read_change_inputs(
         &self,
         start: &Branch,
         reads: &ReadLog,
-        max_row_count: usize,
+        max_row_count: Option<usize>,
     ) -> Result<bool> {
         let history = self.get_history();
         let (before, after) = (history.get_head(start)?, self.get_snapshot()?);
         for table in after.schema.tables.values().filter(|table| !table.is_local) {
             let [before, after] = [&before, &after].map(|rows| rows.get_rows_tree(table.id));
-            if before.diff(history.get_nodes(), &after).nth(max_row_count).transpose()?.is_some() {
+            if let Some(count) = max_row_count
+                && before.diff(history.get_nodes(), &after).nth(count).transpose()?.is_some()
+            {
                 return Ok(false);
             }
         }
-        Ok(history.record_changeset(start, &after, reads).map(|_| true)?)
+        let changeset = history.record_changeset(start, &after, reads)?;
+        changeset.iter().try_for_each(|it| self.read_bulk_writes(it)).map(|()| true)
+    }
+
+    /// Lists the rows of the bulk writes of `changeset`, as `show` does. Their trees share chunks with the remote's,
+    /// which no node rebuilds once their version is retired.
+    fn read_bulk_writes(&self, changeset: &Changeset) -> Result<()> {
+        let history = self.get_history();
+        for (table, writes) in &changeset.tables {
+            if let TableWrites::Bulk(_) = writes {
+                let schema = history.get_schema(self.get_head(), changeset.version)?;
+                for delta in writes.list_deltas(history.get_nodes(), schema.require_table(*table)?)
+                {
+                    delta?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the unpulled commits with a bulk write after the entry with `index`, and the stashed ones.
+    fn list_bulk_commits(&self, index: u64) -> Result<Vec<Commit>> {
+        let (nodes, mut commits) = (self.stores.get_nodes(), Vec::new());
+        let is_bulk = |commit: &&Commit| !commit.list_trees().is_empty();
+        let indexes = index.max(self.state.branch.published.index) + 1..=u64::MAX;
+        for entry in self.get_head().read_entries(nodes, indexes, Direction::Forward)? {
+            commits.extend(entry?.commits.iter().map(|it| &it.commit).filter(is_bulk).cloned());
+        }
+        commits
+            .extend(self.get_working_set().get_stashed_commits().iter().filter(is_bulk).cloned());
+        Ok(commits)
+    }
+
+    /// Reads the bulk writes of the commits that `saved`, an earlier state of this branch, lacks.
+    fn read_new_bulk_commits(&self, saved: &Workspace) -> Result<()> {
+        let (head, saved_tip) = (self.get_head(), saved.get_head().get_tip());
+        let is_extended = saved.state.branch.published == self.state.branch.published
+            && (saved_tip == self.state.branch.published
+                || head.contains_entry(self.stores.get_nodes(), &saved_tip)?);
+        let index = if is_extended { saved_tip.index } else { 0 };
+        let mut commits = self.list_bulk_commits(index)?;
+        if !commits.is_empty() {
+            let ids: HashSet<_> = saved.list_bulk_commits(index)?.iter().map(Commit::id).collect();
+            commits.retain(|commit| !ids.contains(&commit.id()));
+        }
+        let mut changesets = commits.iter().flat_map(|it| it.list_affected_changesets());
+        changesets.try_for_each(|changeset| self.read_bulk_writes(changeset))
+    }
+
+    /// Reads the entries that this branch has pulled since `saved`, if the clone writes and the remote can delete
+    /// the upstream. A merge into another branch needs them, and no node rebuilds the root of a deleted branch.
+    fn read_pulled_entries(&self, saved: &Workspace) -> Result<()> {
+        let (state, start) = (&self.state.branch, saved.state.branch.published.index);
+        let max_index = saved.get_head().get_tip().index + MAX_RETAINED_ENTRY_COUNT;
+        if state.upstream.as_ref().is_some_and(|it| it.branch != DEFAULT_BRANCH)
+            && (self.state.delivery.has_pushed() || !state.tips.is_empty())
+            && (start + 1..=max_index).contains(&state.published.index)
+        {
+            // The path to the entry with `start` has changed too.
+            let (nodes, indexes) = (self.stores.get_nodes(), start.max(1)..=state.published.index);
+            for entry in self.get_head().read_encoded_entries(nodes, indexes, Direction::Forward)? {
+                entry?;
+            }
+        }
+        Ok(())
     }
 
     /// Reads what delivering this state's work needs, unless that of `saved` needs it too.
@@ -159,6 +246,10 @@ impl Workspace {
         }) {
             self.read_log_inputs()?;
         }
+        if let Some(saved) = saved.filter(|it| it.state.branch_name == self.state.branch_name) {
+            self.read_pulled_entries(saved)?;
+            self.read_new_bulk_commits(saved)?;
+        }
         // `status` compares the stashed changes with the head, also without the remote.
         if self.get_working_set().stashed.is_some() {
             crate::status::build_status(self, ())?;
@@ -167,18 +258,17 @@ impl Workspace {
             it.state.branch.head == state.head && it.get_clean_branch().get_tip() == clean.get_tip()
         });
         match saved {
-            Some(saved) if !self.read_commit_inputs(MAX_REREAD_ROW_COUNT)? => {
+            Some(saved) if !self.read_commit_inputs(Some(MAX_REREAD_ROW_COUNT))? => {
                 self.read_transaction_inputs(saved).map(drop)
             }
             Some(_) => Ok(()),
-            // A larger change becomes a bulk write. That names whole trees, which only the remote can keep.
-            None => self.read_commit_inputs(BULK_ROW_COUNT).map(drop),
+            None => self.read_commit_inputs(None).map(drop),
         }
     }
 
     /// Reads the chunks that are certain to be retained.
     pub(crate) fn read_retained_inputs(&self) -> Result<()> {
         self.read_log_inputs()?;
-        self.read_commit_inputs(MAX_REREAD_ROW_COUNT).map(drop)
+        self.read_commit_inputs(Some(MAX_REREAD_ROW_COUNT)).map(drop)
     }
 }

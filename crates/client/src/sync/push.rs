@@ -19,6 +19,7 @@ use super::remote_upgrade::{UpgradeMode, upgrade_remote};
 use super::round_trip::{FetchedMirror, PullTarget, ReceivedReply};
 use super::upstream::Attachment;
 use crate::ConflictPolicy;
+use crate::pending::PendingCommit;
 use crate::remote::{create_version_error, require_same_version};
 use crate::storage::Workspace;
 
@@ -103,6 +104,16 @@ pub(super) fn push_commits(
     }
 
     let mut pending = exchange.update.list_unacknowledged_commits()?;
+    if let Some(first_live_version) = find_retirement_before_upload(exchange, &pending)? {
+        // An unanswered push may have delivered the commits before the retirement.
+        settle_pushes(exchange)?;
+        pending = exchange.update.list_unacknowledged_commits()?;
+        if has_write_below(&pending, first_live_version) {
+            let tip = exchange.update.get_head().get_tip();
+            let refusal = Refusal { conflicts: Vec::new(), tip, working_set: None, fetched: None };
+            return Ok(PushResult::Refused(refusal));
+        }
+    }
     if let Some(claim) = exchange.update.read_claim()? {
         push_claim(exchange, &pending, &claim, None)?;
         // An earlier attempt may have delivered the claim, while this one was refused.
@@ -153,6 +164,26 @@ pub(super) fn push_commits(
         }
         Some(_) => Err(create_version_error(head, &reply.chain).into()),
     }
+}
+
+/// Returns the remote's first live version, if a lazy clone has a bulk write among `pending` and the remote would
+/// refuse those commits for an older one. The upload of the trees precedes that refusal, and can need chunks of a
+/// root that no node rebuilds.
+fn find_retirement_before_upload(
+    exchange: &mut Exchange,
+    pending: &[PendingCommit],
+) -> StepResult<Option<SchemaVersion>> {
+    if !exchange.update.state.mode.is_lazy
+        || pending.iter().all(|it| it.commit.list_trees().is_empty())
+    {
+        return Ok(None);
+    }
+    let status = exchange.call_remote(|remote, stores| remote.request_status(stores))?;
+    Ok(Some(status.first_live_version).filter(|&version| has_write_below(pending, version)))
+}
+
+fn has_write_below(pending: &[PendingCommit], version: SchemaVersion) -> bool {
+    pending.iter().filter_map(|it| it.commit.get_oldest_written_version()).any(|it| it < version)
 }
 
 /// Returns the result that causes a pull, if an accepted claim waits for one. That claim blocks

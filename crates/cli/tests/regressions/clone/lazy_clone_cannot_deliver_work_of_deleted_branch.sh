@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A lazy clone merges its own commits into main after their remote branch was deleted and its root has expired.
 # Promise: an expired root never keeps a lazy clone from delivering its work.
-# Cause: the clone retains only the log after its last pushed entry, so it lacks its own pushed commits, and no node can rebuild that root.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine
 initialize_cluster 1; set_node_limit root_retention_seconds 1; start_cluster

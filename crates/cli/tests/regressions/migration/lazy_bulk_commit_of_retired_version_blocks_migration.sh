@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # After a forced retirement, a lazy clone keeps its bulk commit on a branch, prints its rows, and syncs again.
 # Promise: `migrate` keeps undeliverable commits on a branch and fails once; an expired root never keeps a clone from delivering its work.
-# Cause: the trees of a bulk write refer to the remote's chunks, which the clone does not retain, and no node rebuilds a retired root.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine
 initialize_cluster 1; set_node_limit root_retention_seconds 1; start_cluster

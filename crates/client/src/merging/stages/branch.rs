@@ -6,7 +6,10 @@ mod published_results;
 
 use std::collections::HashSet;
 
-use anabranch_history::{Branch, Commit, CommitKind, LogTimeline, MergeRequest, Side};
+use anabranch_base::ErrorCode;
+use anabranch_history::{
+    Branch, Commit, CommitKind, EntryReference, LogTimeline, MergeRequest, Side,
+};
 use anabranch_mirror::{Downloader, MissingHistory};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
@@ -20,9 +23,10 @@ use super::{OrStop, Stage, StageMerger, StageResult};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::draft::DraftMerge;
+use crate::merging::is_upstream_deleted;
 use crate::merging::undeliverable::require_deliverable_source;
 use crate::pending::{PendingCommit, PendingLog, list_pending_commits};
-use crate::remote::require_common_chain;
+use crate::remote::{RemoteBranch, require_common_chain};
 use crate::revisions::merge_selection;
 use crate::storage::{BranchState, Update, Workspace};
 use crate::{Result, VersionError};
@@ -151,9 +155,20 @@ impl BranchMerge<'_> {
             }
             graft_replayed_commits(name, commits, &target_commits)?;
         }
-        let mut result = merger.merge_stage(&self.create_stage(commits))?;
+        // Only a conflict and its resolution read the rows of the source.
+        let (mut stage, is_resolving) = (self.create_stage(commits), !merger.drafts[0].is_empty());
+        let rebuild_source = || rebuild_deleted_source(merger, self.log);
+        let rebuilt = if is_resolving { rebuild_source()? } else { None };
+        stage.incoming.1 = rebuilt.as_ref().unwrap_or(source);
+        let mut result = merger.merge_stage(&stage)?;
         if let Err(stop) = &mut result
-            && stop.get_version() < source.get_oldest_held_version()
+            && !is_resolving
+            && let Some(rebuilt) = rebuild_source()?
+        {
+            stop.incoming_branch = rebuilt;
+        }
+        if let Err(stop) = &mut result
+            && stop.get_version() < stop.incoming_branch.get_oldest_held_version()
         {
             let (update, version) = (merger.update, stop.get_version());
             stop.incoming_branch =
@@ -184,15 +199,52 @@ fn load_older_version(
     state: &BranchState,
     version: SchemaVersion,
 ) -> Result<Branch> {
-    let mirrors = connections
-        .find_published_branch(&update.stores, &update.state, state)?
-        .open_mirrors(&update.stores)?;
-    let pending =
-        list_pending_commits(update.stores.get_nodes(), branch, state, state.published.index)?;
+    let remote = connections.find_published_branch(&update.stores, &update.state, state)?;
+    rebuild_on_entry(update, remote, state.published, (branch, state), version)
+}
+
+/// Returns the branch of `log` with rows that a lazy clone can read, if its remote branch is deleted. No node
+/// rebuilds the root of such a branch, so its commits are merged into the last entry that the target has too.
+fn rebuild_deleted_source(merger: &StageMerger, log: PendingLog) -> Result<Option<Branch>> {
+    let (update, PendingLog { nodes, branch, state, index }) = (merger.update, log);
+    // Without an answer of the remote, the cache may still have the rows.
+    if !update.state.mode.is_lazy || !is_upstream_deleted(update, merger.connections, state) {
+        return Ok(None);
+    }
+    let target = &update.state.branch;
+    let mut entry = EntryReference::default();
+    for index in (1..=index.min(target.published.index).min(state.published.index)).rev() {
+        if let Some(found) = branch.find_entry_reference(nodes, index)?
+            && update.get_head().contains_entry(nodes, &found)?
+        {
+            entry = found;
+            break;
+        }
+    }
+    let version = branch.get_version_at(entry.index);
+    let remote = merger.connections.get_origin_branch(&update.stores, &update.state, target)?;
+    match rebuild_on_entry(update, remote, entry, (branch, state), version) {
+        // The root may not have expired yet.
+        Err(error) if error.get_code() != ErrorCode::Unavailable => Ok(None),
+        rebuilt => rebuilt.map(Some),
+    }
+}
+
+/// Merges the commits of `branch` after `entry` into the state of `remote` at that entry, with the rows from
+/// `version` on. `state` describes `branch`.
+fn rebuild_on_entry(
+    update: &Update,
+    mut remote: RemoteBranch,
+    entry: EntryReference,
+    (branch, state): (&Branch, &BranchState),
+    version: SchemaVersion,
+) -> Result<Branch> {
+    let mirrors = remote.open_mirrors(&update.stores)?;
+    let pending = list_pending_commits(update.stores.get_nodes(), branch, state, entry.index)?;
     let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
     let mut missing = MissingHistory { oldest_version: Some(version), first_index: None };
     loop {
-        let start = mirrors.load_state(state.published, state.published_version, missing)?.branch;
+        let start = mirrors.load_state(entry, branch.get_version_at(entry.index), missing)?.branch;
         let newest = branch.get_version();
         match merge_selection(
             &CommitFactory::new(update.storage.get_options()),

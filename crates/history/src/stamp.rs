@@ -169,6 +169,14 @@ impl Ancestors {
         }
     }
 
+    /// Returns whether the set has each member of `other`. It can return `false` for a subset that
+    /// names its members by other sequences.
+    pub(crate) fn contains_all(&self, other: &Self) -> bool {
+        let mut union = self.clone();
+        union.add_all(other);
+        union == *self
+    }
+
     fn add_all(&mut self, other: &Self) {
         for &(first, last) in &other.sequences {
             // The set has the ancestors of its members, so a sequence is covered if its end is.

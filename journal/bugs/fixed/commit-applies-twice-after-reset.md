@@ -26,7 +26,7 @@ A commit that takes over the writes of others names them, with a digest of those
 
 | The two commits have | Result |
 |---|---|
-| Equal writes, as after a new message | The graft descends from the other commit, and nothing is reported |
+| Equal writes, as after a new message | Nothing is reported. The graft descends from the other commit, [unless that has further ancestors](copied-clone-overwrites-unseen-writes.md) |
 | Different writes, as after a squash | The command fails once, and a branch keeps the refused commit |
 
 ## Attempts that failed

@@ -2,13 +2,15 @@
 //!
 //! That happens if one copy of a clone rewrites a commit and another pushes the original. A graft
 //! replaces the commit that comes second. Unless both have the same writes, the merge first fails
-//! once, and a branch keeps that commit.
+//! once, and a branch keeps that commit. The graft descends from the other commit only if that has no
+//! write and no ancestor that the descendants of the replaced one have not seen.
 
-use std::collections::HashSet;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitId, CommitKind, HistoryError, LogTimeline, Parent,
+    Branch, Commit, CommitContent, CommitId, HistoryError, LogTimeline, Parent,
 };
 
 use crate::storage::{BranchState, Workspace, are_inherited_edits_included};
@@ -26,7 +28,7 @@ pub(super) fn list_unrepeated_commits(
     commits: &[Commit],
 ) -> Result<Vec<Commit>> {
     let history = workspace.get_history();
-    let mut missing = history.list_missing_and_repeated_commits(target, timeline, commits)?;
+    let missing = history.list_missing_and_repeated_commits(target, timeline, commits)?;
     if missing.iter().all(|(_, repetition)| repetition.is_none()) {
         // Collecting in place would keep the far larger allocation of the accepted commits.
         return Ok(missing.iter().map(|(commit, _)| commit.clone()).collect());
@@ -34,34 +36,35 @@ pub(super) fn list_unrepeated_commits(
     // An amendment of a graft has no effect, so a commit that is reverted must be reported too.
     let amendments = missing.iter().flat_map(|(commit, _)| &commit.amendments);
     let amended_ids: HashSet<_> = amendments.map(|amendment| amendment.target).collect();
-    for (commit, repetition) in &mut missing {
-        if let Some(repetition) = repetition {
-            repetition.is_exact = repetition.is_exact
-                || are_inherited_edits_included(workspace, target, commit, repetition.other)?;
-            repetition.is_exact &= !amended_ids.contains(&commit.id());
-        }
+    let (mut substituted, mut others, mut first_different) = (Vec::new(), HashMap::new(), None);
+    for (commit, repetition) in &missing {
+        let is_amended = amended_ids.contains(&commit.id());
+        substituted.push(match repetition {
+            None => commit.clone(),
+            Some(it) if it.is_equivalent && !is_amended => create_exact_graft(commit, it.other),
+            Some(it) => {
+                let other = match others.entry(it.other) {
+                    Entry::Occupied(entry) => entry.into_mut(),
+                    Entry::Vacant(entry) => {
+                        entry.insert(it.read_other(history.get_nodes(), target, &missing)?)
+                    }
+                };
+                if is_amended || !(it.is_exact || are_inherited_edits_included(commit, other)) {
+                    first_different.get_or_insert((commit.id(), it.other));
+                }
+                commit.to_concurrent_graft(other)
+            }
+        });
     }
-    let first_inexact = missing
-        .iter()
-        .find_map(|(it, repetition)| Some((it.id(), repetition.filter(|it| !it.is_exact)?.other)));
-    if let Some((commit, other)) = first_inexact
+    if let Some((commit, other)) = first_different
         && !workspace.read_saved_branches()?.0.contains_key(&format_branch_name(commit))
     {
         return Err(HistoryError::RepeatedCommit { commit, other }.into());
     }
-    let substituted = missing.into_iter().map(|(commit, repetition)| match repetition {
-        None => commit,
-        // The descendants of the commit have seen the writes of the other one.
-        Some(repetition) if repetition.is_exact => create_exact_graft(&commit, repetition.other),
-        Some(_) => Commit::new(CommitContent {
-            kind: CommitKind::Graft { missing: commit.id() },
-            parents: commit.parents.clone(),
-            ..CommitContent::default()
-        }),
-    });
-    Ok(history.list_missing_commits(target, timeline, &Vec::from_iter(substituted))?)
+    Ok(history.list_missing_commits(target, timeline, &substituted)?)
 }
 
+/// Returns a graft of `commit` whose descendants supersede `other` and all its ancestors.
 pub(super) fn create_exact_graft(commit: &Commit, other: CommitId) -> Commit {
     let mut graft = CommitContent::clone(&commit.to_graft());
     graft.parents.push(Parent::Commit(other));

@@ -7,9 +7,7 @@
 use std::collections::HashMap;
 
 use anabranch_base::Hasher;
-use anabranch_history::{
-    Branch, Changeset, Commit, CommitId, ReplacedCommit, RowDelta, TableWrites,
-};
+use anabranch_history::{Changeset, Commit, CommitId, ReplacedCommit, RowDelta, TableWrites};
 use anabranch_table::{MergeRule, Schema};
 
 use super::workspace::WorkingSet;
@@ -93,30 +91,14 @@ pub(super) fn stash_inherited_edits(
     Ok(workspace.state)
 }
 
-/// Returns whether `commit` records saved edits, and the commit `other` of `target` has each of its writes.
-/// That is the case if another copy has written further rows before it committed those edits.
-pub(crate) fn are_inherited_edits_included(
-    workspace: &Workspace,
-    target: &Branch,
-    commit: &Commit,
-    other: CommitId,
-) -> Result<bool> {
-    let [changeset] = &commit.changesets[..] else { return Ok(false) };
+/// Returns whether `commit` records saved edits, and `other` has each of its writes. That is the case if
+/// another copy has written further rows before it committed those edits.
+pub(crate) fn are_inherited_edits_included(commit: &Commit, other: &Commit) -> bool {
+    let [changeset] = &commit.changesets[..] else { return false };
     // The net writes of a squash can be those of one original, although it also undoes another.
-    let is_uncommitted = matches!(&commit.replaced_commits[..], [it] if it.is_uncommitted());
-    if !is_uncommitted || !commit.amendments.is_empty() {
-        return Ok(false);
-    }
-    for entry in target.read_history(workspace.stores.get_nodes(), target.get_tip().index)? {
-        let entry = entry?;
-        if let Some(found) = entry.commits.iter().find(|it| it.commit.id() == other) {
-            return Ok(found.commit.changesets.iter().any(|it| includes_writes(it, changeset)));
-        }
-        if commit.parents.iter().any(|parent| parent.get_id() == entry.previous.id) {
-            break;
-        }
-    }
-    Ok(false)
+    matches!(&commit.replaced_commits[..], [it] if it.is_uncommitted())
+        && commit.amendments.is_empty()
+        && other.changesets.iter().any(|it| includes_writes(it, changeset))
 }
 
 fn includes_writes(all: &Changeset, some: &Changeset) -> bool {

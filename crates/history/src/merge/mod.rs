@@ -25,6 +25,7 @@ mod rebase;
 mod rebased_row;
 mod recovery;
 mod redirected_writes;
+mod repeated_writes;
 
 mod retired_writes;
 mod rewound;
@@ -554,6 +555,9 @@ impl Merger<'_> {
                 check.find_redirect_conflicts(base.as_ref().map_or(&[], |it| &it.redirects))?;
             if conflicts.is_empty() {
                 conflicts = check.find_retired_conflicts()?;
+                if conflicts.is_empty() {
+                    conflicts = check.find_repetition_conflicts()?;
+                }
                 restore_conflicting_cells(rows, &mut head, &conflicts)?;
             }
             if !conflicts.is_empty() {

@@ -263,7 +263,7 @@ impl WriteCheck<'_> {
     }
 
     /// Returns the merged row that the row of `child` with `key`, or else its base row, refers to.
-    fn find_parent(
+    pub(super) fn find_parent(
         &self,
         child: &TableSchema,
         key: &Key,
@@ -301,13 +301,26 @@ impl WriteCheck<'_> {
             .transpose()
     }
 
-    /// Names the row of `write`, and also the parent if the incoming side has redirected that.
+    /// Like [`Self::create_key_conflict`], with a late commit as the cause.
     pub(super) fn create_conflict(
         &self,
         table: &TableSchema,
         write: &DecodedWrite,
         reference: Option<&ForeignKey>,
         redirect: Option<&Redirect>,
+    ) -> Result<Conflict> {
+        self.create_key_conflict(table, write, reference, redirect, "a late commit")
+    }
+
+    /// Names the row of `write`, and also the parent if the incoming side has redirected that. The message
+    /// ends with `cause`.
+    pub(super) fn create_key_conflict(
+        &self,
+        table: &TableSchema,
+        write: &DecodedWrite,
+        reference: Option<&ForeignKey>,
+        redirect: Option<&Redirect>,
+        cause: &str,
     ) -> Result<Conflict> {
         let key = &write.write.key;
         let (mut rows, mut columns) =
@@ -331,7 +344,7 @@ impl WriteCheck<'_> {
             }
         }
         let message = format!(
-            "row {} of {} {reason} may belong to another row because of a late commit",
+            "row {} of {} {reason} may belong to another row because of {cause}",
             table.format_key(key),
             table.name
         );

@@ -101,9 +101,27 @@ impl WriteCheck<'_> {
         row: &RowId,
         columns: &[ColumnId],
     ) -> Result<bool> {
+        for (source, columns) in self.list_observed_inputs(origins, version, row, columns)? {
+            let previous = SchemaVersion(version.0 - 1);
+            if self.has_omitted_input((table, write), origins, previous, &source, &columns)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the rows of the version before `version` from which `row` came for an author who recorded
+    /// `origins`, each with the columns that decide the key and `columns` of `row`.
+    pub(super) fn list_observed_inputs(
+        &self,
+        origins: &[&Origin],
+        version: SchemaVersion,
+        row: &RowId,
+        columns: &[ColumnId],
+    ) -> Result<Vec<(RowId, Vec<ColumnId>)>> {
         let RowMerger { history, branch, .. } = *self.rows;
         if version.0 <= 1 {
-            return Ok(false);
+            return Ok(Vec::new());
         }
         let observed = origins.iter().filter(|it| it.version == version && it.target == *row);
         let mut sources = Vec::from_iter(observed.map(|origin| &origin.source));
@@ -113,14 +131,11 @@ impl WriteCheck<'_> {
         {
             sources.push(row);
         }
-        for source in sources {
-            let columns =
-                self.rows.list_input_columns(version, [row.table, source.table], columns)?;
-            if self.has_omitted_input((table, write), origins, previous, source, &columns)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let find_inputs = |source: &RowId| {
+            let tables = [row.table, source.table];
+            Ok((source.clone(), self.rows.list_input_columns(version, tables, columns)?))
+        };
+        sources.into_iter().map(find_inputs).collect()
     }
 
     /// Like [`Self::has_omitted_source`], including the undeliverable writes to `row` itself.

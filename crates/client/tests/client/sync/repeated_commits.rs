@@ -1,6 +1,6 @@
 //! One copy of a clone rewrites a commit, and another pushes the original.
 
-use anabranch_client::{ConflictPolicy, ErrorCode, ResetMode};
+use anabranch_client::{ConflictPolicy, ErrorCode, ResetMode, Side};
 
 use crate::support::{
     INCREMENT, Remote, TestClone, assert_converged, assert_fails, copy_directory,
@@ -236,4 +236,186 @@ fn copied_uncommitted_changes_apply_once_if_the_original_has_added_other_rows() 
     copy.commit_sql("UPDATE issues SET title = 'new'");
     assert_converged(&remote, &[&copy, &original]);
     assert_eq!(copy.query(TOTALS), "1|2|new");
+}
+
+const USERS_MIGRATIONS: [&str; 2] = [
+    "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT UNIQUE, role TEXT, level INTEGER MERGE MAX);
+     CREATE TABLE grants (name TEXT PRIMARY KEY, user_id INTEGER REFERENCES users);
+     CREATE TABLE notes (text TEXT PRIMARY KEY, user_name TEXT REFERENCES users (name))",
+    "ALTER TABLE users ADD COLUMN email TEXT",
+];
+const INSERT_BOB: &str = "INSERT INTO users VALUES (2, 'Bob', NULL, 5)";
+const USERS: &str = "SELECT id, users.name, coalesce(role, '-'), level, coalesce(grants.name, '-')
+    FROM users LEFT JOIN grants ON user_id = id ORDER BY id";
+
+fn start_users_remote() -> Remote {
+    Remote::start(&USERS_MIGRATIONS, "INSERT INTO users VALUES (1, 'Ann', NULL, 5)")
+}
+
+/// Returns a copy of a clone with the uncommitted [`INSERT_BOB`]. The original has then pulled a commit
+/// of `pulled_sql`, and has pushed the insert in one commit with `added_sql`.
+fn copy_uncommitted_insert(
+    remote: &Remote,
+    pulled_sql: Option<&str>,
+    added_sql: Option<&str>,
+) -> TestClone {
+    let original = remote.create_clone("original");
+    original.run_sql(INSERT_BOB);
+    copy_directory(original.get_directory(), &remote.get_path("copy"));
+    if let Some(sql) = pulled_sql {
+        push_from_new_clone(remote, "third", sql);
+        original.try_pull().unwrap();
+    }
+    added_sql.inspect(|sql| original.run_sql(sql));
+    original.commit("insert").unwrap().unwrap();
+    original.sync();
+    remote.open_clone("copy", remote.get_options())
+}
+
+fn push_from_new_clone(remote: &Remote, name: &str, sql: &str) {
+    let clone = remote.create_clone(name);
+    clone.commit_sql(sql);
+    clone.sync();
+}
+
+/// Asserts that the sync of `clone` stops at a conflict, and returns [`USERS`] after `winner` has won it.
+fn resolve_conflict(remote: &Remote, clone: &TestClone, winner: Side) -> String {
+    assert_fails(clone.try_sync(), ErrorCode::Conflict);
+    assert_fails(clone.try_sync(), ErrorCode::Conflict);
+    clone.abort_merge().unwrap();
+    clone.pull(None, ConflictPolicy::Choose(winner)).unwrap();
+    assert_converged(remote, &[clone]);
+    clone.query(USERS)
+}
+
+#[test]
+fn write_of_a_copy_conflicts_with_one_that_the_original_has_pulled_or_added() {
+    let unseen = Some("UPDATE users SET role = 'unseen' WHERE id = 1");
+    for (pulled_sql, added_sql) in [(unseen, None), (None, unseen)] {
+        for (sql, winner, expected) in [
+            ("UPDATE users SET role = 'own' WHERE id = 1", Side::Ours, "1|Ann|own|5|-"),
+            ("DELETE FROM users WHERE id = 1", Side::Theirs, "1|Ann|unseen|5|-"),
+        ] {
+            let remote = start_users_remote();
+            let copy = copy_uncommitted_insert(&remote, pulled_sql, added_sql);
+            copy.commit_sql(sql);
+            assert_eq!(
+                resolve_conflict(&remote, &copy, winner),
+                format!("{expected}, 2|Bob|-|5|-")
+            );
+        }
+    }
+}
+
+#[test]
+fn copy_edits_and_refers_to_its_inherited_row_although_the_original_has_written_others() {
+    let unseen = Some("UPDATE users SET role = 'unseen' WHERE id = 1");
+    for (pulled_sql, added_sql) in [(unseen, None), (None, unseen)] {
+        for is_committed in [false, true] {
+            let remote = start_users_remote();
+            let copy = copy_uncommitted_insert(&remote, pulled_sql, added_sql);
+            copy.run_sql(
+                "UPDATE users SET role = 'admin', level = 6 WHERE id = 2;
+                 INSERT INTO grants VALUES ('deploy', 2); INSERT INTO notes VALUES ('new', 'Bob')",
+            );
+            if !is_committed {
+                copy.sync();
+            }
+            copy.commit("edit").unwrap().unwrap();
+            assert_converged(&remote, &[&copy]);
+            assert_eq!(copy.query(USERS), "1|Ann|unseen|5|-, 2|Bob|admin|6|deploy");
+        }
+    }
+}
+
+#[test]
+fn write_of_a_copy_to_its_inherited_row_is_not_lost_to_the_insert_of_the_original() {
+    for (sql, expected) in [
+        ("DELETE FROM users WHERE id = 2", "1|Ann|unseen|5|-"),
+        ("UPDATE users SET id = 3 WHERE id = 2", "1|Ann|unseen|5|-, 3|Bob|-|5|-"),
+    ] {
+        let remote = start_users_remote();
+        let unseen = Some("UPDATE users SET role = 'unseen' WHERE id = 1");
+        let copy = copy_uncommitted_insert(&remote, unseen, None);
+        copy.commit("insert").unwrap().unwrap();
+        copy.commit_sql(sql);
+        assert_eq!(resolve_conflict(&remote, &copy, Side::Ours), expected);
+    }
+}
+
+#[test]
+fn merge_rule_does_not_restore_the_inherited_value_that_a_copy_has_replaced() {
+    let (remote, sql) = (start_users_remote(), "UPDATE users SET level = 3 WHERE id = 2");
+    let copy = copy_uncommitted_insert(&remote, None, Some("DELETE FROM users WHERE id = 1"));
+    copy.commit_sql(sql);
+    assert_eq!(resolve_conflict(&remote, &copy, Side::Theirs), "2|Bob|-|5|-");
+    copy.commit_sql(sql);
+    assert_converged(&remote, &[&copy]);
+    assert_eq!(copy.query(USERS), "2|Bob|-|3|-");
+}
+
+#[test]
+fn descendant_of_a_left_out_insert_does_not_reach_another_row_under_its_key() {
+    let statements = [
+        "UPDATE users SET role = 'admin' WHERE id = 2",
+        "DELETE FROM users WHERE id = 2",
+        "UPDATE users SET id = 3 WHERE id = 2",
+        "INSERT INTO grants VALUES ('deploy', 2)",
+    ];
+    for sql in statements {
+        for version in [1, 2] {
+            let remote = start_users_remote();
+            let replacement =
+                "DELETE FROM users WHERE id = 2; INSERT INTO users VALUES (2, 'Cy', NULL, 5)";
+            let copy = copy_uncommitted_insert(&remote, None, Some(replacement));
+            copy.commit("insert").unwrap().unwrap();
+            if version == 2 {
+                remote.upgrade_to(2);
+                copy.migrate_to(2);
+            }
+            copy.commit_sql(sql);
+            assert_fails(copy.try_sync(), ErrorCode::Conflict);
+            assert_eq!(
+                resolve_conflict(&remote, &copy, Side::Theirs),
+                "1|Ann|-|5|-, 2|Cy|-|5|-",
+                "{sql} at version {version}"
+            );
+            // This author has seen the row that the remote has.
+            copy.commit_sql(sql);
+            assert_converged(&remote, &[&copy]);
+        }
+    }
+}
+
+#[test]
+fn descendant_that_arrives_after_the_graft_of_a_key_swap_does_not_delete_another_row() {
+    let remote = start_users_remote();
+    push_from_new_clone(&remote, "third", INSERT_BOB);
+    let [original, copy] = create_copies(&remote, &["UPDATE users SET id = 3 - id"]);
+    copy_directory(original.get_directory(), &remote.get_path("late"));
+    original.reset("HEAD~1", ResetMode::KeepChanges).unwrap();
+    original
+        .commit_sql("UPDATE users SET id = 3 - id; INSERT INTO users VALUES (3, 'Cy', NULL, 5)");
+    original.sync();
+    copy.commit_sql("INSERT INTO grants VALUES ('none', NULL)");
+    assert_fails(copy.try_sync(), ErrorCode::Conflict);
+    copy.sync();
+
+    let late = remote.open_clone("late", remote.get_options());
+    late.commit_sql("DELETE FROM users WHERE name = 'Bob'");
+    assert_fails(late.try_sync(), ErrorCode::Conflict);
+    assert_eq!(
+        resolve_conflict(&remote, &late, Side::Theirs),
+        "1|Ann|-|5|-, 2|Bob|-|5|-, 3|Cy|-|5|-"
+    );
+}
+
+#[test]
+fn edit_of_the_content_of_an_inherited_row_makes_no_second_row() {
+    let (remote, [original, copy]) = copy_uncommitted_changes(EDITS);
+    original.commit_sql("INSERT INTO events (kind) VALUES ('other')");
+    original.sync();
+    copy.commit_sql("UPDATE events SET kind = 'edited'");
+    assert_converged(&remote, &[&copy]);
+    assert_eq!(copy.query("SELECT kind FROM events ORDER BY kind"), "edited, other");
 }

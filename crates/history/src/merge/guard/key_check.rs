@@ -234,6 +234,11 @@ impl<'a> KeyCheck<'a> {
             }
             unseen.retain(|it| !it.is_effective_for(stamp) && !it.get_stamp().includes(stamp));
             let (writes, WriteTarget { version, row, .. }) = (self.rows.get_writes(), &self.key);
+            for write in std::mem::take(&mut unseen) {
+                if !self.rows.has_seen_repetition(stamp, write.get_stamp(), (*version, row))? {
+                    unseen.push(write);
+                }
+            }
             if !is_content
                 && !unseen.is_empty()
                 && !writes.has_replacing_insert(*version, row, |it| stamp.includes(it))?

@@ -2,19 +2,42 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use anabranch_tree::NodeStore;
+
 use super::Parents;
 use crate::commit::Replacement;
 use crate::stamp::Stamp;
 use crate::timeline::TimelineReader;
-use crate::{Commit, CommitId, Result};
+use crate::{Branch, Commit, CommitId, Result};
 
 /// An incoming commit that shares an original with a concurrent one.
 #[derive(Clone, Copy, Debug)]
 pub struct Repetition {
     /// The concurrent commit.
     pub other: CommitId,
+    /// Its position in the log, which the incoming commits continue.
+    other_position: u64,
     /// Whether both have exactly the same writes.
     pub is_exact: bool,
+    /// Whether it is exact, and the incoming commit descends from every ancestor of `other` or from an
+    /// equivalent of it. Only then have the authors of its descendants seen all that `other` implies.
+    pub is_equivalent: bool,
+}
+
+impl Repetition {
+    /// Returns the concurrent commit. It is in `branch` or among the incoming commits that it lacks, `missing`.
+    pub fn read_other(
+        &self,
+        nodes: &NodeStore,
+        branch: &Branch,
+        missing: &[(Commit, Option<Self>)],
+    ) -> Result<Commit> {
+        let index = self.other_position.checked_sub(branch.end_position);
+        match index.and_then(|index| missing.get(index as usize)) {
+            Some((commit, _)) => Ok(commit.clone()),
+            None => branch.get_commit_at(nodes, self.other_position),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -25,6 +48,8 @@ pub(super) struct RepetitionFinder {
     replacements: HashMap<CommitId, Vec<(Stamp, Replacement)>>,
     /// The originals that an incoming commit retracts.
     retracted_ids: HashSet<CommitId>,
+    /// Each incoming commit that has an equivalent, with that one.
+    equivalents: Vec<(Stamp, Stamp)>,
 }
 
 impl RepetitionFinder {
@@ -76,7 +101,7 @@ impl RepetitionFinder {
         let mut replacements = commit.list_replacements();
         replacements.retain(|_, replacement| *replacement != Replacement::Retraction);
         // For each repeated commit, whether both have exactly the writes of one original.
-        let mut repeated = BTreeMap::<CommitId, bool>::new();
+        let mut repeated = BTreeMap::<CommitId, (bool, Stamp)>::new();
         for (&id, &own) in [(&commit.id(), &Replacement::Exact)].into_iter().chain(&replacements) {
             let mut others = reader.list_replacements(&id, first_position)?;
             others.extend(self.replacements.get(&id).into_iter().flatten().cloned());
@@ -91,20 +116,33 @@ impl RepetitionFinder {
                     && !stamp.descends_from(&other)
                     && !self.is_retracted(reader, &other)?
                 {
-                    *repeated.entry(other.id).or_default() |=
+                    repeated.entry(other.id).or_insert((false, other)).0 |=
                         [own, replacement] == [Replacement::Exact; 2];
                 }
             }
         }
         // Two commits together never have exactly the writes of one of them.
-        let repetition =
-            repeated.iter().min_by_key(|(_, is_exact)| **is_exact).map(|(&other, &is_exact)| {
-                Repetition { other, is_exact: is_exact && repeated.len() == 1 }
-            });
+        let repetition = repeated.values().min_by_key(|(is_exact, _)| *is_exact);
+        let repetition = repetition.map(|(is_exact, other)| {
+            let is_exact = *is_exact && repeated.len() == 1;
+            let is_equivalent = is_exact && self.has_seen_ancestors(stamp, other);
+            self.equivalents.extend(is_equivalent.then(|| (stamp.clone(), other.clone())));
+            Repetition { other: other.id, other_position: other.position, is_exact, is_equivalent }
+        });
         for (id, replacement) in replacements.into_iter().filter(|_| repetition.is_none()) {
             self.replacements.entry(id).or_default().push((stamp.clone(), replacement));
         }
         Ok(repetition)
+    }
+
+    fn has_seen_ancestors(&self, stamp: &Stamp, other: &Stamp) -> bool {
+        let mut seen = stamp.ancestors.clone();
+        for (_, equivalent) in self.equivalents.iter().filter(|(it, _)| stamp.descends_from(it)) {
+            // `other` can name it by its position or by its sequence.
+            seen.add_sequence(equivalent);
+            seen.add_range(equivalent.position..equivalent.position + 1);
+        }
+        seen.contains_all(&other.ancestors)
     }
 
     /// Returns whether the commit with `stamp` is retracted for a replacement.

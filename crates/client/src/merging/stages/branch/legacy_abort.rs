@@ -5,7 +5,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Commit, CommitKind};
+use anabranch_history::{Commit, CommitId, CommitKind};
 
 use crate::merging::repeated::create_exact_graft;
 use crate::{Error, Result};
@@ -33,8 +33,9 @@ pub(super) fn graft_replayed_commits(
         .filter(|it| {
             it.is_visible() && it.replaced_commits.is_empty() && !source_ids.contains(&it.id())
         })
-        .map(|it| ((it.time, it.author.clone(), it.message.clone()), it))
+        .map(|it| (get_copied_fields(it), it))
         .collect();
+    let unseen_ids = list_descendants_of_uncopied_commits(commits, target_commits);
     // If 0.1.0 has merged the kept branch, its changes belong to the source like any others.
     let is_merged = commits.iter().any(|it| it.message.starts_with("Merge aborted-migration-"));
     for parts in commits.split_inclusive_mut(Commit::is_visible) {
@@ -44,8 +45,7 @@ pub(super) fn graft_replayed_commits(
         if is_legacy && !is_merged && commit.message == UNCOMMITTED_CHANGES_MESSAGE {
             return Err(create_uncommitted_changes_error(name, commit));
         }
-        if let Some(copy) =
-            copies.get(&(commit.time, commit.author.clone(), commit.message.clone()))
+        if let Some(copy) = copies.get(&get_copied_fields(commit))
             && (copy.schema_version < commit.schema_version
                 || is_legacy
                     && copy.schema_version > commit.schema_version
@@ -53,12 +53,39 @@ pub(super) fn graft_replayed_commits(
         {
             for part in parts.iter_mut().filter(|it| !excluded_ids.contains(&it.id())) {
                 if part.is_visible() || part.kind == CommitKind::Stashed {
-                    *part = create_exact_graft(part, copy.id());
+                    *part = match unseen_ids.contains(&copy.id()) {
+                        true => part.to_concurrent_graft(copy),
+                        false => create_exact_graft(part, copy.id()),
+                    };
                 }
             }
         }
     }
     Ok(())
+}
+
+fn get_copied_fields(commit: &Commit) -> (i64, String, String) {
+    (commit.time, commit.author.clone(), commit.message.clone())
+}
+
+/// Returns those of `target_commits` that are or descend from a commit with writes which `commits` have in no
+/// form, such as one that the abort has skipped.
+fn list_descendants_of_uncopied_commits(
+    commits: &[Commit],
+    target_commits: &[Commit],
+) -> HashSet<CommitId> {
+    let copied: HashSet<_> = commits.iter().map(get_copied_fields).collect();
+    let mut ids = HashSet::new();
+    for commit in target_commits {
+        if (commit.is_visible()
+            && commit.has_writes()
+            && !copied.contains(&get_copied_fields(commit)))
+            || commit.parents.iter().any(|parent| ids.contains(&parent.get_id()))
+        {
+            ids.insert(commit.id());
+        }
+    }
+    ids
 }
 
 fn create_uncommitted_changes_error(name: &str, commit: &Commit) -> Error {

@@ -59,6 +59,7 @@
 - [Hand-offs, locks and encodings on the leader](leader-path.md)
 - [Leases instead of hard-linked pins](leases.md)
 - [Libraries through `serve`](libraries-over-the-wire.md)
+- [What a local statement reads if nobody has its input](local-statements-without-exact-rows.md)
 - [Local tables across schema versions](local-tables.md)
 - [The base of `diff A...B`](merge-base.md)
 - [A budget for the thread that merges all pushes](merge-budget.md)
@@ -67,6 +68,7 @@
 - [An oracle for the merge rules](merge-oracle.md)
 - [What the merge stores, and what it reads](merge-state.md)
 - [Merging with a backlog and with hot rows](merging-a-backlog.md)
+- [Merging a long series in batches](merging-in-batches.md)
 - [Compiling migrations from the resolved tree](migration-compiler.md)
 - [Deltas in mirrors, and their compaction](mirror-deltas.md)
 - [Merging uncommitted changes after a long absence](missed-history.md)
@@ -77,6 +79,7 @@
 - [Choosing an index without stored statistics](planner-costs.md)
 - [Process start](process-start.md)
 - [Propagating late changes through a migration](propagation.md)
+- [Proving writes that cross a change of schema](proving-replayed-writes.md)
 - [A write to a copy without lineage needs a proof of its source](proving-sources.md)
 - [Latency of a push on an idle cluster](push-latency.md)
 - [The push pipeline](push-pipeline.md)
@@ -85,6 +88,7 @@
 - [Queue throughput](queue-throughput.md)
 - [The read path of a query](read-path.md)
 - [Moving every reader and writer to layered trees](reading-deltas.md)
+- [The reads of a write that fails or is rolled back](reads-of-discarded-writes.md)
 - [Commits record their operations](recorded-operations.md)
 - [Recovery from a clone with a short log](recovery-with-a-short-log.md)
 - [A reference is one value in the guard, and not in the commit](reference-is-one-value.md)

@@ -1,5 +1,9 @@
 # Fixed bugs
 
+- [`migrate abort` replayed a child onto another parent](abort-changes-parent.md)
+- [`migrate abort` let a delete win over a pulled update](abort-confirms-delete-over-update.md)
+- [An abort forgot the deletes that had emptied a local table](abort-forgets-local-deletes.md)
+- [`migrate abort` ignored a changed merge rule](abort-ignores-merge-rule.md)
 - [`migrate abort` delivered a row that no user had written](abort-keeps-provisional-write.md)
 - [`migrate abort` lost a delete, and reordered an uncommitted write](abort-loses-or-reorders-writes.md)
 - [`migrate abort` failed, or replayed half of a resolution, when older commits conflicted](abort-of-conflicting-commits.md)
@@ -7,6 +11,7 @@
 - [An abort replayed a reused key with the cells of another row](abort-replays-reused-key.md)
 - [`migrate abort` replayed a write on another row](abort-replays-write-on-other-row.md)
 - [The fallback of `migrate abort` left out older commits and reverts](abort-rewind-drops-commits.md)
+- [An abort in a copied clone applied an increment twice](aborts-in-copies-repeat-increment.md)
 - [Acknowledged writes to identical rows conflicted after an upgrade](acknowledged-identical-rows-conflict.md)
 - [A foreign key action outlived the delete that caused it](actions-without-cause.md)
 - [`add-node` accepted another spelling of a member's address](add-node-accepts-alias.md)
@@ -17,13 +22,16 @@
 - [A backfilled count omitted a row that won against a retired delete](backfill-omits-row-after-retirement.md)
 - [Background processes kept the context of the command that started them](background-processes-inherit-context.md)
 - [A backup changed its hard-linked copy](backup-changes-hard-linked-copy.md)
+- [A backup replaced the last copy of a lost branch](backup-dropped-lost-branch.md)
 - [A backup replaced the last copy of acknowledged commits](backup-replaces-last-copy.md)
+- [`BEGIN IMMEDIATE` took no lock](begin-immediate-took-no-lock.md)
 - [A parameter was appended to a BLOB as text](blob-concatenation-appends-text.md)
 - [A cursor saw the writes after it was opened](bound-portal.md)
 - [`branch -d` deleted the last copy of a branch that a restore had lost](branch-d-after-restore.md)
 - [`branch -d` deleted the only copy of lost rows](branch-d-deletes-before-recovery.md)
 - [`branch -d` deleted the last copy of a lost branch without the remote's confirmation](branch-d-without-confirmation.md)
 - [`branch -d` deleted the last copy of a pushed branch](branch-deletion-overlooks-loss.md)
+- [A merge of two branches at a retired version had no resolution](branch-merge-at-retired-version.md)
 - [A branch never got a late commit of main after its version was retired](branch-misses-retired-late-commit.md)
 - [A branch could have the name of another revision](branch-name-shadows-revision.md)
 - [A branch computed an irreproducible migration](branch-recomputes-irreproducible-migration.md)
@@ -38,10 +46,13 @@
 - [A slow `CHECK` on a merged row stalled the pushes of all databases](check-stalls-all-databases.md)
 - [The fault checker took a claim that had run again for a concurrent write](checker-ignores-rerun-of-claim.md)
 - [No fault checker noticed a wrong replay](checkers-miss-wrong-replay.md)
+- [Each checkpoint encoded every branch](checkpoint-encodes-idle-branches.md)
+- [A checkpoint kept the chunks of a root that a test had expired](checkpoint-keeps-expired-root-in-tests.md)
 - [A child that followed `anabranch_commit` took another parent](child-after-commit-function.md)
 - [A child referred to a row that had moved to the key of its parent](child-follows-moved-row.md)
 - [`ours` gave the child of a deleted row to the next row with its key](child-follows-next-row-with-key.md)
 - [Each new child read all missed writes of its parent](child-inserts-read-parent-repeatedly.md)
+- [A losing delete did not restore a child that it reached through a parent of the same commit](child-of-transient-parent.md)
 - [A cascaded child did not return if its other parent had a new key](child-of-updated-parent-stays-deleted.md)
 - [A child passed to a different row under the key of its deleted parent](child-passes-to-reinserted-parent.md)
 - [A child of a reinserted row passed to the row that a resolution restored](child-passes-to-restored-row.md)
@@ -57,6 +68,8 @@
 - [Choices over key updates that the check of a resolution misses](choices-over-key-updates.md)
 - [A library claim was acknowledged with an outdated read](claim-after-function-accepts-stale-read.md)
 - [A claim that assigned a constant to a counter was not guarded](claim-assigns-counter.md)
+- [A claim ignored a commit without writes, and its read of the root hash](claim-ignored-commit-without-writes.md)
+- [A claim ignored what a failed or rolled-back write had read](claim-ignored-failed-write.md)
 - [A claim ignored its reads of the history and the log](claim-ignored-read-of-history.md)
 - [A claim in doubt won without its writes to local tables](claim-loses-local-writes.md)
 - [No sync settled the claim of a clone that was newer than its remote](claim-of-newer-clone-stays-in-doubt.md)
@@ -76,6 +89,7 @@
 - [The command model reported correct histories as failures](command-model-confuses-rows.md)
 - [The command model did not follow some hints](command-model-ignores-hints.md)
 - [A commit applied twice after `reset`](commit-applies-twice-after-reset.md)
+- [`anabranch_commit` did not sync in a commit mode](commit-function-did-not-sync.md)
 - [`anabranch_commit` replaced the snapshot of its transaction](commit-function-snapshot.md)
 - [A commit in doubt changed the result of a resolution](commit-in-doubt-changes-resolution.md)
 - [A commit of f550863 that listed a dropped column could not be delivered](commit-lists-dropped-column.md)
@@ -83,6 +97,7 @@
 - [`COMMIT` succeeded for a transaction that was gone](commit-without-effect.md)
 - [Some commits in doubt counted as shared](commits-in-doubt-count-as-shared.md)
 - [Commits and claims went to a remote that the user had not meant](commits-reach-wrong-remote.md)
+- [`fetch --complete` took a recreated remote branch for a restore](completion-took-recreated-branch-for-restore.md)
 - [A revert or a choice split a reference of several columns](composite-reference-is-split.md)
 - [A computed bound of `24:00:00` precedes its day](computed-end-of-day.md)
 - [Two rows became one although their transactions had computed the key](computed-key-fuses-rows.md)
@@ -94,6 +109,7 @@
 - [A condition on the target table hid a key from a counter](condition-hides-counter-key.md)
 - [A push that failed with a conflict had published its migration](conflicted-upgrade-push.md)
 - [A conflict across a migration retracted every increment of a counter](constraint-across-migration-retracts-all-increments.md)
+- [A constraint compared the result of `->>` as a number](constraint-compared-extracted-number.md)
 - [A constraint conflict retracted every write to its cell](constraint-retracts-whole-row.md)
 - [A contended cell starved a large sync](contended-cell-starves-large-sync.md)
 - [A damaged control file made a backup unrestorable](control-file-blocks-restore.md)
@@ -111,6 +127,7 @@
 - [A CSV file with one named column kept its delimiters](csv-header-with-one-name.md)
 - [A fetch daemon wrote a dangling mirror into a store that had replaced its own](daemon-damages-replaced-store.md)
 - [A collection waited for the fetch daemon during an outage](daemon-holds-guard-during-outage.md)
+- [A damaged clone at a retired version could neither be repaired nor migrate](damaged-clone-at-retired-version.md)
 - [Many branches of one database stopped all checkpoints](database-record-too-large.md)
 - [A date parameter with an offset became another day](date-parameter-becomes-previous-day.md)
 - [Arithmetic on `date()` used only the year](date-text-arithmetic-uses-year.md)
@@ -147,10 +164,12 @@
 - [Python's `executemany` returned only the rows of its last run](executemany-returns-last-rows.md)
 - [`sql` reported another outcome than it had](exit-status-of-sql.md)
 - [A leader with an expired certificate stopped the cluster](expired-certificate-keeps-leading.md)
+- [`show` and `log` failed for the own commits of a lazy clone with an expired root](expired-root-hid-undeliverable-commits.md)
 - [An expression took the name of its first call](expression-named-after-first-call.md)
 - [`->>` stayed a number in stored values, compound queries and `nullif`](extracted-json-stays-a-number.md)
 - [A compaction that did not fit left the disk full](failed-compaction-fills-disk.md)
 - [A failed `fetch --complete` still converted the clone](failed-completion-converted-lazy-clone.md)
+- [A message failed with an ordinary error and kept its remote write](failed-message-kept-remote-write.md)
 - [A failed cursor reported the end of its rows](failed-portal.md)
 - [A failed repair asked for a repair](failed-repair-asks-for-repair.md)
 - [A sync that failed did not report the conflicts that it had resolved](failed-sync-hides-resolution.md)
@@ -164,6 +183,7 @@
 - [The first push conflicted with its author's own `DROP TABLE`](first-push-conflicts-with-own-migration.md)
 - [Two concurrent runs of `fleet` chose the same ports](fleet-runs-share-ports.md)
 - [A flipped bit in the daemon's cache gave wrong rows until the next compaction](flipped-bit-in-tail.md)
+- [`serve --follow` omitted the warning of a second outage](follower-omitted-second-warning.md)
 - [`serve --follow` stopped without a warning, and did not resume](follower-stops-silently.md)
 - [A branch that followed a conversion of a key got a deleted row back](following-branch-keeps-deleted-row.md)
 - [A following branch was refused for a value that it had merged from `main`](following-branch-refused-for-merged-row.md)
@@ -193,8 +213,10 @@
 - [A late identical row stalled its sync across a rekey and a move](identical-rows-through-two-migrations.md)
 - [`ILIKE` depended on the Unicode version of the compiler](ilike-depends-on-compiler.md)
 - [An import from a pipe blocked its producer](import-blocks-producer.md)
+- [A CSV import skipped a record of NULLs](import-dropped-record-of-nulls.md)
 - [An import dropped a table that was named like the storage of an index](import-drops-table-named-like-index-storage.md)
 - [An import stored equal content twice under `ON DUPLICATE FAIL`](import-duplicates-content.md)
+- [An SQLite import truncated nanoseconds without a notice](import-truncated-nanoseconds.md)
 - [An imported row took the identity of a deleted row](imported-row-inherits-origin.md)
 - [A parameter from a subquery was sorted as text among numbers](indirect-parameter-sorts-as-text.md)
 - [A parameter in `coalesce` or a subquery had another type than a direct one](indirect-parameter-types.md)
@@ -204,12 +226,14 @@
 - [An underflow was stored as the smallest integer](integer-underflow.md)
 - [Two transactions committed a mixture of their assignments](interleaved-transactions.md)
 - [A migration left an orphan behind a JSON foreign key](json-foreign-key-leaves-orphan.md)
+- [A JSON key depended on the spelling of a column's definition](json-key-depends-on-spelling-of-definition.md)
 - [Equal chain hashes gave different rows](json-key-depends-on-spelling.md)
 - [A child passed to an identical row after its parent had moved](keep-child-after-push.md)
 - [An insert conflicts with a late insert and delete of an identical row](keep-insert-conflicts-with-late-deleted-insert.md)
 - [An insert of `resolve --sql` fused with an identical row](keep-insert-of-resolution-fuses.md)
 - [Two reinserts of an identical row became one across a migration](keep-reinserts-fuse-across-migration.md)
 - [Two reinserts of an identical row become one if each has a child](keep-reinserts-with-children-fuse.md)
+- [Two appends became one if a separate query had computed their key](key-from-query-fuses.md)
 - [A key that passed to a row with equal cells often had no write](key-passes-to-equal-row.md)
 - [A key update hid a change that reached its row from underneath](key-update-hides-older-change.md)
 - [A key update in `resolve --sql` merged as plain writes](key-update-in-sql-resolution.md)
@@ -239,6 +263,8 @@
 - [A late write to one of many identical rows stalled all databases](late-write-to-identical-rows.md)
 - [Any later commit made a claim in doubt stale](later-commit-makes-claim-stale.md)
 - [The delete of a later row removed the row that returned to its key](later-delete-removes-restored-row.md)
+- [A bulk write kept a lazy clone at a retired version](lazy-bulk-write-blocked-migration.md)
+- [A lazy clone could not merge a deleted remote branch](lazy-clone-lost-log-of-deleted-branch.md)
 - [A lazy clone named only 16 of its roots](lazy-clone-named-only-sixteen-roots.md)
 - [A local statement of a lazy clone read its stale rows of a retired version](lazy-local-statement-read-retired-rows.md)
 - [The leader discarded every error of its resolution](leader-hides-resolution-errors.md)
@@ -246,6 +272,7 @@
 - [A leader with a full or hung disk kept leading](leader-with-bad-disk.md)
 - [The library stored another value than its parameter](library-parameters.md)
 - [A quoted number or time was compared as text](literal-compared-by-spelling.md)
+- [A local delete conflicted with the backfill of a second branch](local-delete-conflicts-with-backfill.md)
 - [Local rows vanished with a switch or a deleted branch](local-rows-lost-with-branches.md)
 - [A branch computed an irreproducible migration from a local source](local-source-recomputes-irreproducible-migration.md)
 - [The switch to a migration that fills a local table held the pushes of its branch](local-step-holds-pushes.md)
@@ -266,6 +293,7 @@
 - [The manual omitted files that adding a node needs](manual-omits-files-for-new-node.md)
 - [Failed syncs of 0.1.0 kept a clone from being converted](marks-of-released-clone-block-conversion.md)
 - [A merge after a reset brought a claim without its local writes](merge-after-reset-applies-part-of-claim.md)
+- [A pull and a branch merge held all of their commits in memory](merge-holds-all-commits.md)
 - [`merge before-recovery` succeeded without the lost rows](merge-of-recovery-branch.md)
 - [`merge origin/main` blamed a late key change for an accepted update](merge-of-remote-blames-late-key-change.md)
 - [Merge rules gave a reference a parent that nobody had written](merge-rule-gives-reference-third-parent.md)
@@ -303,8 +331,10 @@
 - [`ours` discarded some cells of a key update](ours-drops-cells-of-key-update.md)
 - [`ours` discarded a new child that a foreign key action would have kept](ours-drops-child-with-action.md)
 - [`ours` is refused although our row had returned to its converted key](ours-is-refused-after-return-to-converted-key.md)
+- [`--ours` was refused for a delete after an undeliverable update](ours-refused-for-delete-after-undeliverable-update.md)
 - [`ours` is refused for a winning `ON UPDATE CASCADE`](ours-refused-for-repeated-cascade.md)
 - [`ours` cannot delete a row whose grandchild a resolution has restored](ours-refused-for-restored-grandchild.md)
+- [`--on-conflict ours` stopped at a cell of a backfilled column](ours-stops-at-backfilled-cell.md)
 - [A cascade along two foreign keys into a primary key was refused](overlapping-cascade-refused.md)
 - [A migration file of 1 GiB was read before it was refused](oversized-migration-is-read.md)
 - [Parameters lost their declared type](parameters-lose-their-declared-type.md)
@@ -314,8 +344,10 @@
 - [A paused `migrate --prepare` held the switch for 30 minutes](paused-prepare-holds-switch.md)
 - [A node of another release counted as absent](peer-of-other-release-seems-absent.md)
 - [A piped import needed write access beside the clone's files](piped-import-needs-writable-directory.md)
+- [psycopg lost the SQLSTATE of a pipeline's commit](pipeline-lost-sqlstate-of-commit.md)
 - [A pipeline released the lock of `FOR UPDATE` after a second](pipeline-releases-row-lock.md)
 - [Contention broke psycopg's `executemany`](pipeline-serialization.md)
+- [`sync --migrate --on-conflict theirs` failed on an uncommitted row](policy-skips-failing-uncommitted-row.md)
 - [A pool's reset kept the branch of the previous user](pool-reset-keeps-other-branch.md)
 - [asyncpg's pools could not take a connection back](pool-reset.md)
 - [A query with a row limit recorded no reads](portal-reads.md)
@@ -331,6 +363,8 @@
 - [`push` reported success for a refused commit after a claim in doubt](push-hides-refusal-after-claim.md)
 - [A stopped sync outlived the push of its commits](push-keeps-stopped-merge.md)
 - [A push left a clone with only the local rows of a claim](push-settles-part-of-claim.md)
+- [`close()` in Python kept the clone's lock](python-close-kept-lock.md)
+- [Python stored a `date` in a `TEXT` column with a time](python-date-stored-with-time.md)
 - [`SELECT ... FOR UPDATE` in Python excluded no writer](python-for-update-takes-no-lock.md)
 - [A repeated `commit()` in Python confirmed a lost transaction](python-repeated-commit.md)
 - [The shape of a query hid the source of a copy](query-shape-hides-untraced-copy.md)
@@ -386,13 +420,19 @@
 - [A converted clone took a second remote as its default](release-upgrade-changes-default-remote.md)
 - [The branch that an abort of 0.1.0 kept applied a commit twice](released-abort-branch-repeats-commit.md)
 - [Two inserts of release 0.1.0 fused although it had never merged them](released-keep-inserts-fuse.md)
+- [A pipeline read two snapshots with `commit_mode = remote`](remote-mode-read-two-snapshots.md)
 - [With `commit_mode = remote`, a message or a pipeline was no transaction](remote-mode-request-is-not-atomic.md)
 - [A write on the remote left the old value in the clone](remote-write-left-old-value.md)
+- [A remote write of no rows left its connection with stale rows](remote-write-of-no-rows-left-stale-row.md)
 - [`remove-node` removed a voter that the quorum needed](removal-of-needed-voter.md)
 - [`remove-node` reported the removal of an address that was no member](removal-of-unknown-node.md)
 - [`ours` dropped a new child after its parent was reloaded and renamed](rename-after-reload-drops-child.md)
 - [`ours` dropped a new child after a rename beside thousands of replacements](rename-beside-replacements-drops-child.md)
+- [A rename hid a rewrite from the merge of renumbered work](rename-hides-rewrite-from-renumbered-merge.md)
+- [The merge of renumbered work gave a child another parent](renumbered-merge-changes-parent.md)
+- [The merge of renumbered work deleted an updated row](renumbered-merge-deletes-updated-row.md)
 - [Commits on a renumbered migration could not be merged](renumbered-migration-strands-commits.md)
+- [Renumbered work applied twice](renumbered-work-applies-twice.md)
 - [A transaction reported a missing chunk after a `chmod` of its clone](reopened-store-fails-transaction.md)
 - [One child of a reordered parent took quadratic time and memory on the node](reordered-parent-exhausts-memory.md)
 - [A repair by root left a store that the clone's owner could not use](repair-by-root-locks-out-owner.md)
@@ -400,6 +440,7 @@
 - [A NULL that had won a conflict outlived its delete](repeated-action.md)
 - [A rebooted voter that accepted no connections deposed every leader](repeated-fence.md)
 - [A repeated migration conflicts with a local edit from before its abort](repeated-migration-conflicts-with-local-edit.md)
+- [An abort and a repeated migration doubled a local write](repeated-migration-doubles-local-write.md)
 - [Repeated `ours` kept amending the writes from before a migration](repeated-ours-amends-older-version.md)
 - [Repeated `--on-conflict ours` on one cell got slower without a bound](repeated-ours-grows.md)
 - [The check for repeated commits refused correct logs and missed two cases](repetition-check-too-strict-and-too-lax.md)
@@ -421,6 +462,7 @@
 - [A row that a choice restored moved past a newer delete](restored-row-moves-past-newer-delete.md)
 - [A resolution gave a child to another row](restored-swap-takes-child.md)
 - [Neither side could win against a retired cascade](retired-cascade-refuses-both-sides.md)
+- [A lazy clone of a retired version could not pass a migration that fills a local table](retired-lazy-clone-could-not-fill-local-table.md)
 - [Neither side could win a merge with the child of an undeliverable row](retired-parent-blocks-branch-merge.md)
 - [A retirement ignored the clones that held lost commits](retirement-after-restore.md)
 - [A retirement let a composite reference lead to a third parent](retirement-gives-third-parent.md)
@@ -432,6 +474,7 @@
 - [An unforced retirement overlooked the resolution of a pull](retirement-overlooks-resolution-of-pull.md)
 - [A forced retirement delivered a write without its revert](retirement-restores-reverted-write.md)
 - [A write that was reverted twice returned after a retirement](retirement-restores-twice-reverted-write.md)
+- [A retirement during a sync made the policy's resolution undeliverable work](retirement-stranded-resolution-of-policy.md)
 - [A directly deleted child returned with its parent after a retirement](retraction-of-repeated-cascade-restores-deleted-child.md)
 - [A script ran again when its command retried it after a restore](retried-script-runs-twice-after-restore.md)
 - [An error advised to repeat statements that had taken effect](retry-after-partial-effect.md)
@@ -463,6 +506,7 @@
 - [A row of megabytes blocked a queue on the remote](row-size-counts-against-script.md)
 - [A new clone trusted a store that `rsync` had restored over newer files](rsync-restore-blocks-new-clone.md)
 - [The leader's run at a switch ignored cancellation and free space](run-at-switch-has-no-bounds.md)
+- [The runner of the regression scripts sent SIGTERM to an unrelated process](script-runner-signals-reused-process-id.md)
 - [A script ran again on a branch that `push --recover` had created](script-runs-twice-on-recovered-branch.md)
 - [A script's savepoint outlived COMMIT](script-savepoint-outlives-commit.md)
 - [`sql --commit --sync` could sync another branch](script-syncs-other-branch.md)
@@ -568,6 +612,7 @@
 - [The child of a concurrent transaction passed to a row that reused its parent's key](uncommitted-reinsert.md)
 - [A late update was discarded as an obsolete conflict](uncopied-update-in-obsolete-conflict.md)
 - [A write reached the equal copy of another source after a forced retirement](undeliverable-commit-selects-equal-copy.md)
+- [An undeliverable delete blocked a later reference to its row](undeliverable-delete-blocks-later-reference.md)
 - [A completed resolution could not be pushed](undeliverable-resolution.md)
 - [Undoing or restoring a key update lost, repeated or restored rows](undone-key-update-loses-rows.md)
 - [Undoing a move lost updates of the moved row](undone-move-loses-updates.md)

@@ -1,19 +1,20 @@
 # Open bugs
 
 - [A migration that an earlier release aborted is refused from its file](aborted-migration-of-earlier-dialect-is-refused.md)
-- [A losing delete did not restore a child that it reached through a parent of the same commit](child-of-transient-parent.md)
+- [A statement holds each changed key that has a foreign key action](cascade-holds-changed-keys.md)
 - [A conflict that a much later commit has removed is reported](conflict-of-first-request.md)
 - [A violation that a newer version has corrected is a conflict (open)](corrected-violation.md)
 - [A copy of a disk image replaces its original's record](disk-image-replaces-clone-record.md)
-- [A JSON key depends on the spelling of a column's definition](json-key-depends-on-spelling-of-definition.md)
-- [Two appends became one if a separate query had computed their key](key-from-query-fuses.md)
-- [The memory of a pull grows with the unpushed commits](long-backlog-memory.md)
+- [A late commit runs a window function or a recursion again in full](late-commit-reruns-step.md)
+- [The memory of a merge with a conflict grows with its commits](long-backlog-memory.md)
 - [Open failures of the model tests](model-failures.md)
 - [Open differences between the engine and the oracle of the merge rules](oracle-histories.md)
 - [`ours` is refused for a retired delete that followed a backfill](ours-is-refused-for-delete-after-backfill.md)
-- [`sync --migrate --on-conflict theirs` fails on an uncommitted row](policy-skips-failing-uncommitted-row.md)
+- [A paused writer stops its store's garbage collection](paused-writer-stops-collection.md)
+- [A push can break a staged migration that is not incremental](recomputed-migration-is-not-staged.md)
 - [`ours` gave a child to the row that replaced its parent at a retired version](retired-cascade-gives-child-to-new-parent.md)
 - [A retirement can turn a harmless older edit into a conflict](retirement-gives-false-conflict.md)
+- [A push reads each write to its rows that its author has missed](stale-edit-reads-all-row-writes.md)
 - [A store that is moved during a write loses that write](store-deleted-during-write.md)
 - [Losses that a cluster cannot detect](undetectable-losses.md)
 - [A result that `serve` has sent and its client has not read is lost](unread-result-of-serve.md)

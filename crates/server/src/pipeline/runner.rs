@@ -20,8 +20,9 @@ use super::queue::{Job, JobQueue};
 use super::round::Round;
 use crate::builds::Builds;
 use crate::cluster_handle::{ClusterHandle, Node};
+use crate::error::Result;
 use crate::scripts::ScriptRunner;
-use crate::state::{Command, Proposal};
+use crate::state::{Command, Proposal, replay_command};
 use crate::state_store::{HeadGuard, ProposedState, StateStore};
 use crate::storage::Storage;
 use crate::upgrade::stage_built_upgrades;
@@ -96,8 +97,11 @@ impl RoundRunner {
         let (history, (state, staged)) = (&self.storage.history, head.copy_head());
         let (commands, completions) = Default::default();
         let mut round = Round { history, state, staged, commands, completions };
-        if round.state.recovery_count != leadership.get_recovery_count() {
-            mark_resumptions(&mut round, leadership.get_recovery_count());
+        if round.state.recovery_count != leadership.get_recovery_count()
+            && let Err(error) = mark_resumptions(&mut round, leadership.get_recovery_count())
+        {
+            let failure = Failure::from(error);
+            return jobs.into_iter().for_each(|job| job.send_failure(&failure));
         }
         if head.is_new() {
             stage_built_upgrades(&self.builds, &mut round);
@@ -163,10 +167,14 @@ impl RoundRunner {
 }
 
 /// Records where each log continues after a forced recovery, before anything is appended to it.
-fn mark_resumptions(round: &mut Round, recovery_count: u64) {
-    let names = Vec::from_iter(round.state.databases.keys().cloned());
-    let marks = names.into_iter().map(|database| Command::MarkResumption { database });
-    for command in marks.chain([Command::SetRecoveryCount(recovery_count)]) {
-        round.execute_command(command).expect("each database is served");
+/// A suspended database gets that command in its backlog. After an error, `round` must be discarded.
+fn mark_resumptions(round: &mut Round, recovery_count: u64) -> Result<()> {
+    let names = round.state.databases.keys().chain(round.state.suspended.keys());
+    let marks = Vec::from_iter(names.map(|it| Command::MarkResumption { database: it.clone() }));
+    let get_run = |_, _: &_, _: &_| unreachable!("none of these commands is a switch");
+    for command in marks.into_iter().chain([Command::SetRecoveryCount(recovery_count)]) {
+        replay_command(&mut round.state, round.history, &command, &get_run)?;
+        round.add_applied(command);
     }
+    Ok(())
 }

@@ -44,7 +44,7 @@ pub(crate) struct PushScheduler {
     pacer: Arc<PushPacer>,
     /// Late pushes wait longest, so they get only half of the slots that all databases share.
     late_permits: Semaphore,
-    /// The pushes that wait for their branch's `switch_lock` get a quarter.
+    /// The pushes and scripts that wait for their branch's `switch_lock` get a quarter.
     held_permits: Semaphore,
 }
 
@@ -60,6 +60,7 @@ impl PushScheduler {
     /// Like [`Self::process_push`], for scripts.
     pub async fn process_scripts(&self, state: &State, call: ScriptCall) -> Result<ScriptStatus> {
         self.preparer.cluster.get_leadership()?;
+        let _held_permit = self.acquire_slot_if_held(state.get_log(&call.path)?)?;
         process_scripts(&self.preparer, state, call).await
     }
 
@@ -78,7 +79,10 @@ impl PushScheduler {
         }
         let is_late = request.push.is_late(&log.branch);
         let _late_permit = is_late.then(|| acquire_slot(&self.late_permits)).transpose()?;
-        let outcome = if request.push.count_rows() > MAX_PIPELINE_ROW_COUNT {
+        let is_large = request.push.count_rows() > MAX_PIPELINE_ROW_COUNT;
+        let _held_permit =
+            if is_large && !is_late { self.acquire_slot_if_held(log)? } else { None };
+        let outcome = if is_large {
             PushOutcome::Deferred(request.into(), permit)
         } else if !is_late {
             self.merge_in_pipeline(log, request, permit).await?
@@ -95,6 +99,14 @@ impl PushScheduler {
                 self.queues.process_push(*request, &log.branch, permit).await
             }
         }
+    }
+
+    /// Returns one of `held_permits` if a new request for `log` would wait for its `switch_lock`.
+    fn acquire_slot_if_held(
+        &self,
+        log: &BranchLog,
+    ) -> Result<Option<SemaphorePermit<'_>>, Failure> {
+        log.switch_lock.try_read().is_err().then(|| acquire_slot(&self.held_permits)).transpose()
     }
 
     fn are_pushes_cold(&self) -> bool {

@@ -133,6 +133,10 @@ impl GarbageCollector {
                 self.storage.roots.discard_all();
             }
         })?;
+        if is_exhaustive {
+            // An automatic collection may still delay the release of its segments.
+            self.storage.view.release_removed_segments();
+        }
         self.metrics.garbage_collection_duration.record(start_time.elapsed());
         tracing::info!(report.bytes_before, report.bytes_after, "collected garbage");
         Ok(report)

@@ -30,8 +30,17 @@ impl SharedView {
     /// Closes the segments at `paths`, which a collection has removed, and so frees their space. States
     /// older than that collection can no longer be read.
     pub fn release_segments(&self, paths: &[PathBuf]) {
+        self.replace_view(|store| store.get_view_without(paths));
+    }
+
+    /// Like [`Self::release_segments`], for the segments that any collection has removed.
+    pub fn release_removed_segments(&self) {
+        self.replace_view(DiskStore::get_current_view);
+    }
+
+    fn replace_view(&self, create_view: impl FnOnce(&DiskStore) -> DiskStore) {
         let store = self.store.upgradable_read();
-        let current = store.get_view_without(paths);
+        let current = create_view(&store);
         let mut store = RwLockUpgradableReadGuard::upgrade(store);
         let previous = std::mem::replace(&mut *store, current);
         // Closing a removed file can take long, so it must not happen under the lock.

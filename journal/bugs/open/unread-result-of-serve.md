@@ -19,3 +19,7 @@ None was built.
 | Write the receipt at the client's next message | A client whose next write is lost receives the previous result instead. A successful statement shows no ID, so it cannot tell them apart |
 | Take the receipt back if the socket is reset | It passes the script, but not with a proxy or a silent host. The record must stay while the client is idle, which enlarges every state write of a large pool |
 | Let the client choose the ID of its write, and ask for that | It is complete, and needs a new setting and a change of each agent |
+
+No change of the server alone is complete. In one history, the reply to a write is lost. In another, the client reads that reply and sends the same statement again, which is lost.
+If the connection then ends, the server has seen the same bytes in both, and the client has one unanswered write in both. Its next sync must report the write in the first history,
+and must not in the second. Only an ID that the client knows for each write tells them apart.

@@ -67,10 +67,11 @@ impl ClientService {
         } = request;
         scripts.iter().try_for_each(|scripts| require_author(token, &scripts.author))?;
         let commits = list_foreign_commits(token, commits);
-        if commits.is_empty() {
-            return Ok(());
-        }
-        let database = Arc::clone(self.states.read_current().await?.get_database(database)?);
+        let Some(first) = commits.first() else { return Ok(()) };
+        let Some(database) = self.states.read_current().await?.find_database(database)?.cloned()
+        else {
+            return require_author(token, &first.author);
+        };
         let token = Arc::clone(token);
         run_blocking(&self.handlers.uploads.storage, move |storage| {
             require_known_commits(&storage.history, &database, &token, &commits)

@@ -1,9 +1,12 @@
 //! Creates the remote branch for a push, from an entry that gives it the rows which it inherited.
 
+use std::collections::BTreeMap;
+
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, EntryReference, Parent};
+use anabranch_history::{Branch, Commit, CommitContent, EntryReference, Parent};
 use anabranch_mirror::RemoteLog;
-use anabranch_protocol::{DEFAULT_BRANCH, SyncReply};
+use anabranch_protocol::{DEFAULT_BRANCH, SyncReply, SyncRequest};
+use anabranch_tree::{Direction, TraversalStore};
 
 use super::Attachment;
 use super::branch_identity::{create_unlinked_error, find_lost_id, is_unidentified};
@@ -24,6 +27,7 @@ pub(super) fn create_remote_branch(
     head: &Branch,
     attachment: Attachment,
 ) -> Result<SyncReply> {
+    require_allowed_authors(remote, stores, state, head)?;
     let (client, name) = (remote.client.clone(), remote.get_name().to_owned());
     match remote.database_id {
         None if client.get_database_status().is_err() => drop(client.create_database()?),
@@ -65,6 +69,41 @@ pub(super) fn create_remote_branch(
         fork(&source, entry)?;
     }
     remote.request_status(stores)
+}
+
+/// Fails if the token may not push the local commits of `head`, so that a refused push creates nothing.
+///
+/// The remote checks the authors of a request first. It then refuses these requests in any case,
+/// because they name no clone.
+fn require_allowed_authors(
+    remote: &RemoteBranch,
+    stores: &Stores,
+    state: &BranchState,
+    head: &Branch,
+) -> Result<()> {
+    let (nodes, mut last_commits) = (stores.get_nodes(), BTreeMap::new());
+    for entry in
+        head.read_entries(nodes, state.published.index + 1..=u64::MAX, Direction::Forward)?
+    {
+        let commits = entry?.commits.into_iter().map(|accepted| accepted.commit);
+        last_commits.extend(commits.filter(|it| it.is_visible()).map(|it| (it.author.clone(), it)));
+    }
+    let find_refusal = |commits: Vec<Commit>| {
+        let request = SyncRequest { commits, ..SyncRequest::default() };
+        let chunks = TraversalStore::new(nodes);
+        let result = remote.client.sync_with_attempts(remote.get_name(), request, &chunks);
+        result.err().filter(|error| error.get_code() == ErrorCode::Unauthorized)
+    };
+    let create_stub = |author: &String| {
+        Commit::new(CommitContent { author: author.clone(), ..CommitContent::default() })
+    };
+    // The commits themselves are sent only for a restricted token, which may push those that the database has.
+    if last_commits.is_empty()
+        || find_refusal(last_commits.keys().map(create_stub).collect()).is_none()
+    {
+        return Ok(());
+    }
+    find_refusal(last_commits.into_values().collect()).map_or(Ok(()), |error| Err(error.into()))
 }
 
 /// After a retirement, the remote may refuse a fork or move it past commits that `head` lacks. An empty

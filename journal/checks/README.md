@@ -31,6 +31,7 @@
 - [Testing the fixes of limits](testing-the-fixes-of-limits.md)
 - [Testing the fixes of merges](testing-the-fixes-of-merges.md)
 - [Testing the fixes of operations](testing-the-fixes-of-operations.md)
+- [Testing the fixes of recovery, of the collector's tag and of held pushes](testing-the-fixes-of-recovery.md)
 - [Testing the fixes of stores and background processes](testing-the-fixes-of-stores.md)
 - [Testing the fixes that testers made](testing-the-fixes-of-testers.md)
 - [The upgrade to 0.3.0 from each earlier release](upgrade-from-earlier-releases.md)

@@ -40,6 +40,7 @@
 - [Conflicts and a load machine for `fleet`](fleet-workload.md)
 - [Floating-point contraction in SQLite](floating-point-contraction.md)
 - [Garbage collection](garbage-collection.md)
+- [The graft of a repeated commit stays concurrent with the commit that it repeats](graft-of-repeated-commit.md)
 - [The guard for references and late commits](guard-references.md)
 - [How far back the guard reads](guard-window.md)
 - [Hash function](hash-function.md)

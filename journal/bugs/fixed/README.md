@@ -115,6 +115,7 @@
 - [A damaged control file made a backup unrestorable](control-file-blocks-restore.md)
 - [The switch to a type change held all pushes of its branch](conversion-check-holds-pushes.md)
 - [A conversion's map of one column redirected or erased references](conversion-map-redirects-children.md)
+- [A copied or restored clone overwrote writes that it had never seen](copied-clone-overwrites-unseen-writes.md)
 - [A copied integer key made equal inserts conflict](copied-integer-key-stops-equal-inserts.md)
 - [A copy's collection removed its original's unpushed commits](copied-link-to-moved-store.md)
 - [Uncommitted writes of a restored clone applied twice](copied-uncommitted-writes-apply-twice.md)
@@ -143,6 +144,7 @@
 - [Two deletes of different identical rows counted once](deletes-of-identical-late-inserts-count-once.md)
 - [Two deletes of one key conflict although both leave no row](deletes-of-one-key-conflict.md)
 - [Deletes at two versions hid a reinsert across a REKEY](deletes-of-two-versions-miss-reinsert.md)
+- [The descendants of a left-out commit wrote other rows](descendant-of-repeated-commit-writes-other-row.md)
 - [A prepared statement changed its result type without saying so](described-result-types.md)
 - [A paused reader of a diff blocked garbage collection](diff-reader-guard.md)
 - [A diff showed changes that no commit had made](diff-recomputes-irreproducible-migration.md)
@@ -162,6 +164,7 @@
 - [A row that both sides moved had its counter doubled](equal-moves-double-counter.md)
 - [Two equal resolutions insert their row twice under `KEEP`](equal-resolutions-insert-twice.md)
 - [Python's `executemany` returned only the rows of its last run](executemany-returns-last-rows.md)
+- [A node's exhaustive collection left removed segments readable](exhaustive-collection-left-removed-segments-readable.md)
 - [`sql` reported another outcome than it had](exit-status-of-sql.md)
 - [A leader with an expired certificate stopped the cluster](expired-certificate-keeps-leading.md)
 - [`show` and `log` failed for the own commits of a lazy clone with an expired root](expired-root-hid-undeliverable-commits.md)
@@ -201,6 +204,7 @@
 - [Timed-out handshakes kept their sockets during an overload](handshake-backlog-has-no-bound.md)
 - [A copy with hard links wrote to the original's state](hard-linked-copy.md)
 - [Pushes that one switch held made the leader refuse every database](held-pushes-refuse-other-databases.md)
+- [Scripts and large pushes that a switch held took all pending slots](held-scripts-and-large-pushes-take-all-slots.md)
 - [A choice undid a delete that no conflict had named](hidden-delete-is-undone.md)
 - [The hint of `sql --sync` left its commit unpushed after a lost claim](hint-of-lost-claim-leaves-commit-unpushed.md)
 - [Row history showed a reverted insert as an update](history-after-bulk-write.md)
@@ -408,6 +412,7 @@
 - [A child referred to whichever row had its key in the end](reference-to-reused-key.md)
 - [Two inserts became one row if one was edited and had a child](referenced-rows-fuse.md)
 - [`--on-conflict` could not resolve a conflict on an aggregate](refusal-without-rows.md)
+- [A push that was refused for its author created its branch](refused-author-created-branch.md)
 - [A refused `resolve --ours` kept its discards, and the next choice deleted unrelated rows](refused-choice-keeps-discards.md)
 - [A command under `nice` panicked after its push](refused-daemon-start-panics.md)
 - [A retirement overlooked work that a frozen database had refused](refused-push-is-not-recorded.md)
@@ -574,6 +579,7 @@
 - [A store deleted a user's file in its directory](store-deletes-unrelated-files.md)
 - [`backup`, `clone --store` and `gc` destroyed another kind of store](store-of-another-kind.md)
 - [A sum overflowed in some clones only](sum-overflow-depends-on-plan.md)
+- [A script ran twice in a database that was suspended during a forced recovery](suspended-database-misses-resumption.md)
 - [The remote published a migration on rows that its author's clone would reject](switch-accepts-rejected-rows.md)
 - [A switch took the same commit for another one](switch-compares-objects.md)
 - [A switch during the bulk work of `migrate` migrated the other branch](switch-during-bulk-work-migrates-other-branch.md)

@@ -55,6 +55,8 @@ const AVAILABLE_SPACE_DIVISOR: u64 = 3;
 /// Even on a full disk, a store must grow by this fraction between two collections.
 const MIN_GROWTH_DIVISOR: u64 = 64;
 
+type ReleaseCallback<'a> = dyn Fn(&[PathBuf]) + Sync + 'a;
+
 /// The parameters of [`DiskStore::collect_garbage`].
 #[derive(Clone, Copy)]
 pub struct GcOptions<'a> {
@@ -84,7 +86,7 @@ pub struct GcOptions<'a> {
     pub deferral_owner: Option<&'a StateFile>,
     /// Receives the paths of removed segments, so that the caller can close them with
     /// [`DiskStore::get_view_without`]. It can be called several times.
-    pub release_views: Option<&'a (dyn Fn(&[PathBuf]) + Sync)>,
+    pub release_views: Option<&'a ReleaseCallback<'a>>,
     /// The least time from the scan of the roots to a call of `release_views`, during which the caller's
     /// readers can finish with older roots. The next collection need not wait for it.
     pub release_delay: Duration,

@@ -65,6 +65,6 @@ pub use run_cache::{CachedRun, RunCache, find_upgrades};
 pub use store::{MirrorStore, get_scratch_directory};
 pub use tail::TailPolicy;
 pub use unused_mirrors::{MirrorKey, remove_unused_mirrors};
-pub use unused_versions::remove_retired_versions;
+pub use unused_versions::{remove_retired_versions, remove_unpublished_result};
 pub use verdicts::{Verdicts, list_verdicts, read_verdicts};
 pub use warning::{Warning, WarningCallback};

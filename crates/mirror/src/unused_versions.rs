@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anabranch_history::Branch;
-use anabranch_table::SchemaVersion;
+use anabranch_table::{ChainHash, SchemaVersion};
 
 use crate::catalog::{REFERENCE_PREFIX, get_sibling_prefix};
 use crate::{MirrorStore, Result, RunCache};
@@ -50,6 +50,22 @@ pub fn remove_retired_versions(
         if !is_needed && RunCache::contains(store, &chain_hash)? {
             RunCache::discard_result(store, version, &chain_hash)?;
         }
+    }
+    Ok(())
+}
+
+/// Removes the result of the migration to `version` with `chain_hash`, unless a mirror shows that a branch
+/// has published it.
+pub fn remove_unpublished_result(
+    store: &MirrorStore,
+    version: SchemaVersion,
+    chain_hash: ChainHash,
+) -> Result<()> {
+    if RunCache::contains(store, &chain_hash)?
+        && !list_mirrors(store)?.iter().any(|(_, branch)| branch.has_version(version, chain_hash))
+    {
+        RunCache::discard_result(store, version, &chain_hash)?;
+        store.chunks.request_garbage_collection()?;
     }
     Ok(())
 }

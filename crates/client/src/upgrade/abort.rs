@@ -8,7 +8,7 @@ use anabranch_history::{
     Conflict, ConflictKind, Conflicted, HistoryError, LogTimeline, MergeOutcome, MergeRequest,
     SeparationOptions, Side,
 };
-use anabranch_mirror::{MissingHistory, RunCache, find_upgrades};
+use anabranch_mirror::{MissingHistory, RunCache, find_upgrades, remove_unpublished_result};
 use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::{RowId, SchemaVersion};
 
@@ -61,7 +61,9 @@ pub(crate) fn abort_migration(
             .finish()
             .map(|()| AbortReport { aborted_version: marker.version, ..AbortReport::default() });
     }
-    require_unpublished(storage, connections, &update)?;
+    let is_staged = require_unpublished(storage, connections, &update)?;
+    let (store, chain_hash) =
+        (update.stores.mirror_store.clone(), update.get_head().get_chain_hash());
     update.settle_before_discard(connections, "`migrate abort`")?;
     if update.get_version() == update.state.branch.published_version {
         rewind_lost_migration(&mut update, connections)?;
@@ -81,19 +83,28 @@ pub(crate) fn abort_migration(
         widen_branch(&mut update, connections, missing)?;
     };
     *update = workspace;
-    update.finish().map(|()| report)
+    update.finish()?;
+    // The store's clones will need the result of a staged version. A kept branch has pinned it.
+    if !is_staged {
+        // After a failure, it is released when the clones pass its version.
+        remove_unpublished_result(&store, report.aborted_version, chain_hash).ok();
+    }
+    Ok(report)
 }
 
+/// Returns whether the remote has staged the migration.
 fn require_unpublished(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     workspace: &Workspace,
-) -> Result<()> {
+) -> Result<bool> {
     let (version, state) = (workspace.get_version(), &workspace.state.branch);
-    let has_remote_version = |connections| -> Result<bool> {
-        let chain =
-            get_migration_branch(connections, workspace)?.request_status(&workspace.stores)?.chain;
-        let remote_hash = chain.get(version.0 as usize - 1).map(|info| info.chain_hash);
+    let mut is_staged = false;
+    let mut has_remote_version = |connections| -> Result<bool> {
+        let status =
+            get_migration_branch(connections, workspace)?.request_status(&workspace.stores)?;
+        is_staged = status.staged == Some((version, workspace.get_head().get_chain_hash()));
+        let remote_hash = status.chain.get(version.0 as usize - 1).map(|info| info.chain_hash);
         Ok(remote_hash == Some(workspace.get_head().get_chain_hash()))
     };
     let short_connections = create_short_timeout_connections(storage);
@@ -104,7 +115,7 @@ fn require_unpublished(
         false => has_remote_version(connections)?,
     };
     match (is_published, version.0) {
-        (false, _) => Ok(()),
+        (false, _) => Ok(is_staged),
         (true, 0) => Err(Error::refuse(ErrorCode::Usage, "there is no migration to abort")),
         (true, _) => Err(Error::refuse_with_hint(
             ErrorCode::Usage,

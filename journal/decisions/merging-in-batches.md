@@ -8,7 +8,7 @@ of a series may have no merged state. Nearly every prefix has one, though.
 ## Design
 
 A series of more than five batches is tried as one entry for each batch of 1,000 commits or 4 MiB. A batch ends with an entry of the source, so a copied commit stays with its header. If any batch has a conflict or a repeated commit,
-all are discarded and the series is merged at once. So are series that need a graft or an unpublished migration, and those of a lazy clone. Choices therefore see the same merge as before.
+all are discarded and the series is merged at once. So are series that need a graft or an unpublished migration, those of a lazy clone, and those whose late commits [pass a migration that runs again in full](../bugs/fixed/late-batches-repeat-recomputation.md). Choices therefore see the same merge as before.
 
 ## The timeline
 

@@ -11,7 +11,7 @@ wrong and no work is lost. A `sync` with a policy leaves plain conflicts to the 
 
 ## Cause
 
-Such a series is [merged at once](../../decisions/merging-in-batches.md#design). So is one of a lazy clone, with an unpublished migration, or with a commit that a graft replaces.
+Such a series is [merged at once](../../decisions/merging-in-batches.md#design). So is one of a lazy clone, with an unpublished migration, with a commit that a graft replaces, or with late commits behind a migration that runs again in full.
 A push also lists all unpushed commits, which takes twice their size.
 
 ## Fix

@@ -9,6 +9,7 @@ use anabranch_history::{
     BatchMerge, BatchResult, Branch, Commit, CommitId, HistoryError, LogTimeline, MergeRequest,
     Parent,
 };
+use anabranch_table::SchemaVersion;
 use itertools::Itertools;
 
 use super::{StageMerger, StageResult};
@@ -114,7 +115,7 @@ impl StageMerger<'_> {
         if !self.drafts[0].is_empty() || self.update.state.mode.is_lazy {
             return Ok(None);
         }
-        let mut timeline = LogTimeline::default();
+        let (mut timeline, mut oldest_version) = (LogTimeline::default(), start.get_version());
         for batch in log.read_batches()? {
             let commits = Vec::from_iter(batch?.into_iter().map(|pending| pending.commit));
             // Whether a graft replaces such a commit depends on the others.
@@ -125,7 +126,14 @@ impl StageMerger<'_> {
                 return Ok(None);
             }
             timeline.select_commits(history, head, &commits);
+            let versions = commits.iter().filter_map(Commit::get_oldest_written_version);
+            oldest_version = versions.fold(oldest_version, Ord::min);
         }
-        Ok(Some(timeline))
+        // Each batch with a late commit would run the steps of such a migration again in full.
+        let is_incremental = |previous| {
+            let plan = history.get_plan(start, SchemaVersion(previous + 1));
+            plan.is_ok_and(|plan| !plan.needs_recomputation())
+        };
+        Ok((oldest_version.0..start.get_version().0).all(is_incremental).then_some(timeline))
     }
 }

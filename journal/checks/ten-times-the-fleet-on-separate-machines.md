@@ -114,3 +114,15 @@ The queue of late pushes is unchanged, and its passes still took up to 121 ms. I
 ## Sixty million rows
 
 **Question.** A rollout peaks at about three times the store, which is 33 GB at 60 million rows, so it should not fit on these disks. Does it then stop with a clear error, while the syncs continue and no disk fills?
+
+One run at 86ec45c4, with the same options but for the rows. **The disks stop it, and the nodes did not stop cleanly.** I ended it at 600 s, so its history was not checked.
+
+| Machine | Disk at the start | What happened |
+|---|---|---|
+| Nodes | 10.8 GB | Their builds began at 211 s and met the reserve at 378 to 396 s, with 21 GB in the store and 3 GB of spill files. They [kept that result](../bugs/fixed/unfinished-build-fills-node-disks.md), and two disks were full by 465 s. No sync succeeded after 509 s |
+| Five hosts | 10.8 GB | Their builds met the reserve too. They discarded the result, fell to about 13 GB, and failed no sync for lack of space |
+| The administrator's host | 10.8 GB | Its own rekey fitted with 1.5 GB to spare. The fleet's commits used that up, and its syncs failed with `disk_full` from 345 s on |
+
+So the run needs disks of about 35 GB, and these had 24.5. Memory was no obstacle in my samples, with at most 3.7 GB on a node and 1.2 GB on a host.
+
+One follower was slow during the import, and held 17.8 GB for 10.9 GB of data until its next collection. By reading, it [copied the import twice](../bugs/open/follower-copies-bulk-commit-twice.md).

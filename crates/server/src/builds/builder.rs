@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use super::build::{Build, BuildStatus, describe_failure};
 use super::queue::{BuildQueue, QueueTicket};
+use super::space_shortage::SpaceShortage;
 use super::{BuildMap, Builds};
 use crate::error::{Result, ServerError, is_damage};
 use crate::metrics::Metrics;
@@ -44,6 +45,9 @@ const MAX_CATCH_UP_COUNT: usize = 8;
 /// A run on fewer input rows, or a propagation with less work, does not wait in the queue.
 const MIN_QUEUED_ROW_COUNT: u64 = 20_000;
 const MIN_QUEUED_WORK: u64 = 256 << 10;
+/// A bulk run leaves this fraction of the store's size free, for the commits that arrive until a collection
+/// has freed its partial result.
+const RESERVE_DIVISOR: u64 = 8;
 
 #[derive(Serialize, Deserialize)]
 enum Milestone {
@@ -83,6 +87,8 @@ pub(super) struct Builder {
     save_time: Instant,
     /// Whether the result was discarded as damaged, and none has been built since.
     is_rebuilding: bool,
+    /// Whether this attempt has started a bulk run and not finished it, so that the state file pins no result.
+    is_in_bulk_run: bool,
 }
 
 impl Builder {
@@ -126,14 +132,31 @@ impl Builder {
             bulk,
             save_time: Instant::now(),
             is_rebuilding: false,
+            is_in_bulk_run: false,
         }
     }
 
     pub fn run_until_cancelled(mut self) {
         let mut pause = Duration::ZERO;
+        let mut shortage: Option<SpaceShortage> = None;
         while self.build.wait_unless_cancelled(pause) {
+            let (start_time, free_bytes) = (Instant::now(), self.get_free_bytes());
+            if !self.is_switched()
+                && shortage.as_ref().is_some_and(|it| !it.should_retry(free_bytes))
+            {
+                continue;
+            }
+            self.is_in_bulk_run = false;
             let result = self.advance_run();
-            (self.ticket, self.guard) = (None, None);
+            (self.ticket, self.guard, shortage) = (None, None, None);
+            let is_disk_full =
+                result.as_ref().is_err_and(|it| it.get_code() == ErrorCode::DiskFull);
+            if is_disk_full && !self.is_switched() && self.is_in_bulk_run {
+                // Commits would fill the rest of the disk, and every node would stop.
+                self.build.discard_result();
+                drop(self.storage.get_disk().request_garbage_collection());
+                shortage = Some(SpaceShortage::new(start_time, free_bytes));
+            }
             let disk_error = (result.as_ref().err())
                 .filter(|error| matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io));
             self.build
@@ -147,6 +170,14 @@ impl Builder {
                 RETRY_INTERVAL
             });
         }
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        OsFileSystem.get_free_bytes(self.storage.get_disk().directory()).unwrap_or(u64::MAX)
+    }
+
+    fn is_switched(&self) -> bool {
+        self.build.is_switched.load(Ordering::Relaxed)
     }
 
     /// Brings the run up to the applied head, and returns the pause before the next call.
@@ -269,7 +300,7 @@ impl Builder {
     /// Enters the queue, and returns whether this build may do bulk work now.
     fn is_admitted(&mut self) -> bool {
         let ticket = self.ticket.get_or_insert_with(|| self.queue.create_ticket(self.upgrade.id));
-        ticket.is_first() || self.build.is_switched.load(Ordering::Relaxed)
+        ticket.is_first() || self.is_switched()
     }
 
     /// Afterwards only what the state file pins may still be used.
@@ -320,15 +351,20 @@ impl Builder {
 
     fn run_migration(&mut self, plan: &Plan, input: &Branch) -> Result<MigrationRun> {
         self.save_milestone(&Milestone::Started(Box::new(input.clone())))?;
+        self.is_in_bulk_run = true;
         self.wait_before_bulk_run(plan, input)?;
         self.metrics.full_builds.add(1);
         let head = self.storage.history.get_head(&input.to_stored()?)?;
+        let store_bytes = self.storage.get_disk().get_usage()?.total_bytes;
+        let reserve_bytes = if self.is_switched() { 0 } else { store_bytes / RESERVE_DIVISOR };
         let run = self.run_job(|bulk, job| {
+            let bulk = bulk.with_min_reserve(reserve_bytes);
             let run = plan.run(&bulk.with_checkpoints(job.get_store()), &head)?;
             job.count_as_live();
             Ok(run)
         })?;
         self.save_milestone(&Milestone::Built(run.clone()))?;
+        self.is_in_bulk_run = false;
         self.bulk.clone().with_checkpoints(&self.storage.get_disk()).clear_checkpoints()?;
         Ok(run)
     }

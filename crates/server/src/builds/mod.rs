@@ -3,6 +3,7 @@
 mod build;
 mod builder;
 mod queue;
+mod space_shortage;
 mod stores;
 mod switch_timers;
 

@@ -71,6 +71,7 @@ pub struct BulkContext {
     pub(super) checkpoint_store: Option<DiskStore>,
     /// A directory on the disk that jobs must not fill.
     reserve_directory: Option<PathBuf>,
+    min_reserve_bytes: u64,
     priority: Option<BulkPriority>,
     thread_count: Option<usize>,
     memory_limit: usize,
@@ -91,6 +92,7 @@ impl BulkContext {
             scratch: None,
             checkpoint_store: None,
             reserve_directory: None,
+            min_reserve_bytes: 0,
             priority: None,
             thread_count: None,
             memory_limit: DEFAULT_MEMORY_LIMIT,
@@ -128,6 +130,11 @@ impl BulkContext {
     /// Makes a large stage fail while the disk of `store` still has room for other writers.
     pub fn with_space_reserve(self, store: &DiskStore) -> Self {
         Self { reserve_directory: Some(store.directory().to_owned()), ..self }
+    }
+
+    /// Raises the room that [`BulkContext::with_space_reserve`] leaves to at least `min_reserve_bytes`.
+    pub fn with_min_reserve(self, min_reserve_bytes: u64) -> Self {
+        Self { min_reserve_bytes, ..self }
     }
 
     /// Sets the largest number of threads. Fewer run if the memory limit is below 32 MiB each.
@@ -234,7 +241,7 @@ impl BulkContext {
         let (Some(scratch), Some(directory)) = (&self.scratch, &self.reserve_directory) else {
             return Ok(());
         };
-        let reserve_bytes = MIN_RESERVE_BYTES
+        let reserve_bytes = MIN_RESERVE_BYTES.max(self.min_reserve_bytes)
             + running_record_count.min(MAX_RESERVE_RECORD_COUNT) * RESERVE_BYTES_PER_RECORD;
         match scratch.file_system.get_free_bytes(directory) {
             Some(free_bytes) if free_bytes < reserve_bytes => {

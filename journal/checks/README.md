@@ -34,5 +34,6 @@
 - [Testing the fixes of recovery, of the collector's tag and of held pushes](testing-the-fixes-of-recovery.md)
 - [Testing the fixes of stores and background processes](testing-the-fixes-of-stores.md)
 - [Testing the fixes that testers made](testing-the-fixes-of-testers.md)
+- [Testing batches and the fixes of the leader](testing-the-fixes-of-the-leader.md)
 - [The upgrade to 0.3.0 from each earlier release](upgrade-from-earlier-releases.md)
 - [Where the time of a sync goes](where-the-time-goes.md)

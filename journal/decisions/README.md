@@ -3,6 +3,7 @@
 - [Starting the fetch daemon automatically](automatic-daemon.md)
 - [A background collection only adds files to a clone](background-collection-only-adds.md)
 - [The baseline](baseline.md)
+- [Bounding the peak size of a store](bounding-the-peak-size.md)
 - [Merging a busy branch in linear time](branch-merges.md)
 - [Building a version before the switch](building-ahead.md)
 - [Bulk work and the disk queue](bulk-pacing.md)

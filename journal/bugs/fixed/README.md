@@ -11,6 +11,7 @@
 - [An abort replayed a reused key with the cells of another row](abort-replays-reused-key.md)
 - [`migrate abort` replayed a write on another row](abort-replays-write-on-other-row.md)
 - [The fallback of `migrate abort` left out older commits and reverts](abort-rewind-drops-commits.md)
+- [A store kept the result of every aborted migration](aborted-migration-keeps-result.md)
 - [An abort in a copied clone applied an increment twice](aborts-in-copies-repeat-increment.md)
 - [Acknowledged writes to identical rows conflicted after an upgrade](acknowledged-identical-rows-conflict.md)
 - [A foreign key action outlived the delete that caused it](actions-without-cause.md)
@@ -40,6 +41,7 @@
 - [No garbage was collected while a version was built](build-stops-garbage-collection.md)
 - [A branch that kept receiving pushes could not be deleted](busy-branch-cannot-be-deleted.md)
 - [A cancellation did not end a wait for the lock](cancelled-lock-wait.md)
+- [A node never freed the build of a cancelled upgrade](cancelled-upgrade-keeps-node-space.md)
 - [A cascade that won against a retired write outlived its delete](cascade-outlives-delete-after-retirement.md)
 - [A store that did not gain on the fleet kept its low priority](catch-up-without-gain.md)
 - [A CHECK conflict retracted every increment of a counter](check-conflict-retracts-all-increments.md)
@@ -82,6 +84,7 @@
 - [`cluster status` failed as a whole for one node's expired certificate](cluster-status-fails-for-one-node.md)
 - [`cluster up` added nodes to a cluster whose creation was interrupted](cluster-up-extends-interrupted-cluster.md)
 - [COLLAPSE published a violated foreign key](collapse-leaves-dangling-reference.md)
+- [A rollout took four times a store's initial disk space](collection-needs-several-copies.md)
 - [A collection freed the commits of a clone whose store was moved](collection-of-moved-store.md)
 - [The automatic collector removed the segments of a restored clone](collector-removes-restored-segments.md)
 - [Rows that collide in one key exceeded the memory limit](colliding-rows-exceed-memory.md)
@@ -215,6 +218,7 @@
 - [A voter whose disk hung kept a rebooted voter out](hung-disk-blocks-rebooted-voter.md)
 - [Identical rows lost a late insert, or survived a revert](identical-rows-lose-writes.md)
 - [A late identical row stalled its sync across a rekey and a move](identical-rows-through-two-migrations.md)
+- [An idle clone made its store keep every later version](idle-clone-keeps-retired-versions.md)
 - [`ILIKE` depended on the Unicode version of the compiler](ilike-depends-on-compiler.md)
 - [An import from a pipe blocked its producer](import-blocks-producer.md)
 - [A CSV import skipped a record of NULLs](import-dropped-record-of-nulls.md)
@@ -252,6 +256,7 @@
 - [One large migration prevented every new lazy clone](large-migration-prevented-lazy-clones.md)
 - [One large row blocked a queue on the remote](large-row-blocked-remote-queue.md)
 - [A long offline backlog evaluated every write since the switch](late-backlog-reads-all-writes.md)
+- [Each batch of late commits ran a migration again](late-batches-repeat-recomputation.md)
 - [A late commit evaluated a step once for each of its rows](late-commit-evaluates-step-for-each-row.md)
 - [A late commit lost a value in a migration that kept its row](late-commit-loses-value.md)
 - [A late commit gave a key to another row](late-commit-redirects-key.md)
@@ -456,6 +461,7 @@
 - [A choice undid key updates, inserts and deletes that no conflict had named](resolution-undoes-unnamed-writes.md)
 - [`resolve` decided conflicts that another conflict had hidden](resolve-decides-hidden-conflicts.md)
 - [`resolve` decided conflicts that it had not listed](resolve-decides-unlisted-conflicts.md)
+- [A restart after a retirement kept the retired versions](restart-loses-collection-request.md)
 - [A store kept the result of a cancelled upgrade after its daemon had restarted](restarted-daemon-keeps-cancelled-build.md)
 - [The write after a restore during a collection removed live rows](restore-during-collection-loses-rows.md)
 - [A restored sibling history passes for a descendant of the collected state](restore-of-sibling-without-tag.md)
@@ -625,6 +631,7 @@
 - [Undoing the move of a parent retracted an unrelated update](undone-move-retracts-later-update.md)
 - [Undoing a swap of keys changed rows that no conflict named](undone-swap-changes-other-rows.md)
 - [Undoing a swap of children undid an unrelated swap of parents](undone-swap-takes-unrelated-swap.md)
+- [A build that did not fit filled every node's disk](unfinished-build-fills-node-disks.md)
 - [A script that ended inside `BEGIN` was applied](unfinished-script.md)
 - [The check of references to UNIQUE values stalled pushes and had false conflicts](unique-reference-check.md)
 - [A reference by a `UNIQUE` value passed to another copy](unique-reference-passes-to-other-copy.md)

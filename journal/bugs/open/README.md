@@ -5,6 +5,8 @@
 - [A conflict that a much later commit has removed is reported](conflict-of-first-request.md)
 - [A violation that a newer version has corrected is a conflict (open)](corrected-violation.md)
 - [A copy of a disk image replaces its original's record](disk-image-replaces-clone-record.md)
+- [A slow follower copies a bulk commit twice](follower-copies-bulk-commit-twice.md)
+- [A node on a completely full disk frees no garbage](full-node-cannot-collect.md)
 - [A late commit runs a window function or a recursion again in full](late-commit-reruns-step.md)
 - [The memory of a merge with a conflict grows with its commits](long-backlog-memory.md)
 - [Open failures of the model tests](model-failures.md)
@@ -15,6 +17,7 @@
 - [A resumed `watch` lists a commit that its clone had](resumed-watch-repeats-own-commit.md)
 - [`ours` gave a child to the row that replaced its parent at a retired version](retired-cascade-gives-child-to-new-parent.md)
 - [A retirement can turn a harmless older edit into a conflict](retirement-gives-false-conflict.md)
+- [A scrub keeps the state at its start](scrub-keeps-old-state.md)
 - [A push reads each write to its rows that its author has missed](stale-edit-reads-all-row-writes.md)
 - [A store that is moved during a write loses that write](store-deleted-during-write.md)
 - [Losses that a cluster cannot detect](undetectable-losses.md)

@@ -132,7 +132,7 @@ impl DiskStore {
         self.open_pinned_file(pin)?.map_or(Ok(Vec::new()), |state_file| state_file.read_roots())
     }
 
-    fn open_pinned_file(&self, pin: &PinFile) -> Result<Option<StateFile>> {
+    pub(super) fn open_pinned_file(&self, pin: &PinFile) -> Result<Option<StateFile>> {
         let PinTarget::Visible(path) = &pin.target else { return Ok(None) };
         match StateFile::open(self.shared.file_system.clone(), path) {
             Err(StoreError::NotFound(_)) => Ok(None),

@@ -61,7 +61,11 @@ impl DiskStore {
             pending.extend(report.record_damage(self.read_reference_file(&path))?);
         }
         for pin in report.record_damage(self.list_pin_files())? {
-            let roots = report.record_damage(self.read_pinned_roots(&pin))?.into_iter();
+            // A power loss can undo the marker of a state whose predecessor is partly collected.
+            let state =
+                self.open_pinned_file(&pin).and_then(|it| it.map(|it| it.read()).transpose());
+            let roots =
+                report.record_damage(state)?.into_iter().flat_map(|it| it.contents.references);
             pending.extend(
                 roots.filter(|root| !matches!(self.get_chunk(root), Err(StoreError::Missing(_)))),
             );

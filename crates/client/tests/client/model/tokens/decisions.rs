@@ -150,6 +150,28 @@ pub fn check_winning_changes(
     }
 }
 
+/// Checks that `listed`, which the revert of `commits` lists, only inverts choices for their uncommitted changes.
+pub fn check_inverted_choices<'a>(
+    ledger: &Ledger,
+    listed: &Decision,
+    commits: impl Iterator<Item = &'a Batch>,
+) -> Result<(), String> {
+    let mut inverted = Decision::default();
+    for &id in commits.flat_map(|commit| &commit.events) {
+        if let Action::Resolution(Decision { discarded, kept }) = &ledger.events[id].action {
+            inverted.kept.extend(discarded);
+            inverted.discarded.extend(kept);
+        }
+    }
+    let kept = listed.kept.difference(&inverted.kept);
+    match kept.chain(listed.discarded.difference(&inverted.discarded)).next() {
+        Some(id) => {
+            Err(format!("property 6, revert of a write that no choice decided: change {id:?}"))
+        }
+        None => Ok(()),
+    }
+}
+
 /// Returns what the revert of `commit` does in a state that has the events `known`.
 /// Fails unless `skipped` has exactly those of its changes that are not in effect.
 pub fn create_revert(

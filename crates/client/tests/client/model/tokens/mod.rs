@@ -123,6 +123,11 @@ fn edits_that_met_fixed_bugs_pass() {
 }
 
 #[test]
+fn seed_that_met_a_fixed_bug_passes() {
+    run_seeds(vec![9608], |seed| run_seed(seed).1);
+}
+
+#[test]
 fn edits_that_meet_open_bugs_still_fail() {
     assert_still_failing(EXPECTED_FAILURES, |seed| run_seed(seed).1);
 }

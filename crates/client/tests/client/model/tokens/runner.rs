@@ -6,7 +6,9 @@ use anabranch_client::{CommitId, Error, ErrorCode, MigrationFile, SchemaVersion,
 use itertools::Itertools;
 
 use super::super::Counts;
-use super::decisions::{Batch, BranchState, create_revert, find_listed_changes, format_listing};
+use super::decisions::{
+    Batch, BranchState, check_inverted_choices, create_revert, find_listed_changes, format_listing,
+};
 use super::edits::{describe_write, format_edit};
 use super::ledger::{Action, Change, Decision, Effect, EventId, EventSet, Ledger, Status};
 use super::merges::Source;
@@ -343,6 +345,7 @@ impl Runner {
             [&report.writes.skipped, &report.writes.discarded, &report.writes.kept]
                 .map(|it| find_listed_changes(&self.ledger, it, &self.commits, &Batch::default()));
         let mut revert = Decision { discarded, kept };
+        check_inverted_choices(&self.ledger, &revert, indexes.iter().map(|&it| &self.commits[it]))?;
         for &index in &indexes {
             let part = create_revert(&self.ledger, &self.commits[index], &known, &skipped)?;
             revert.discarded.extend(part.discarded);

@@ -43,7 +43,7 @@ pub use printer::{
 };
 pub use reads::{
     Clauses, ColumnReads, ResultReads, find_clause_reads, find_expression_reads, find_reads,
-    find_result_reads, find_value_reads,
+    find_result_reads, find_value_reads, list_queries,
 };
 pub use resolver::{
     Action, Catalog, Resolved, SchemaObject, ViewCache, find_occurrences, resolve_check,

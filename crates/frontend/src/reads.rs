@@ -76,7 +76,7 @@ pub struct ResultReads {
     pub has_derived_aggregate: bool,
     /// Whether a value comes from `max`.
     pub has_maximum: bool,
-    /// Whether a value can be the sum or the difference of a `count` and another number.
+    /// Whether a value can be the sum or the difference of a `count` and a number that is no count or sum.
     pub has_offset_count: bool,
 }
 
@@ -96,7 +96,7 @@ pub fn find_result_reads(query: &Query, indexes: &[usize]) -> ResultReads {
             || (it.has_limit && it.has_arithmetic),
         has_derived_aggregate,
         has_maximum: it.has_maximum,
-        has_offset_count: it.has_count && it.has_arithmetic,
+        has_offset_count: it.has_count && it.has_offset,
     }
 }
 
@@ -110,6 +110,28 @@ pub fn find_expression_reads<'q>(
     collector.into_reads()
 }
 
+/// Returns `query`, and the subqueries, views and common tables on which its result can depend.
+pub fn list_queries(query: &Query) -> Vec<&Query> {
+    let mut collector = Collector::default();
+    collector.add_whole_query(query);
+    collector.visit_pending();
+    collector.queries
+}
+
+/// Returns whether `expression` only adds and subtracts the results of `count` and `sum`.
+fn is_total(expression: &Expression) -> bool {
+    match &expression.kind {
+        ExpressionKind::Operation(Operator::Add | Operator::Subtract) => {
+            expression.operands.iter().all(is_total)
+        }
+        ExpressionKind::Call(call) => matches!(call.name.as_str(), "count" | "sum"),
+        ExpressionKind::Subquery(_, query) => query
+            .get_select()
+            .is_some_and(|select| select.results.iter().all(|it| is_total(&it.expression))),
+        _ => false,
+    }
+}
+
 /// What the visited expressions and their queries contain.
 #[derive(Default)]
 struct Features {
@@ -117,6 +139,8 @@ struct Features {
     has_ungrouped_query: bool,
     has_limit: bool,
     has_arithmetic: bool,
+    /// Arithmetic on anything but counts and sums.
+    has_offset: bool,
     has_aggregate: bool,
     has_window_aggregate: bool,
     has_maximum: bool,
@@ -131,7 +155,8 @@ impl Features {
     fn add_expression(&mut self, expression: &Expression) {
         match &expression.kind {
             ExpressionKind::Operation(Operator::Add | Operator::Subtract) => {
-                self.has_arithmetic = true
+                self.has_arithmetic = true;
+                self.has_offset |= !is_total(expression);
             }
             ExpressionKind::Call(call) if call.is_aggregate || call.window.is_some() => {
                 let name = call.name.as_str();
@@ -157,6 +182,8 @@ struct Collector<'q> {
     ignores_selection: bool,
     reads: ColumnReads,
     sources: BTreeMap<NodeId, &'q Source>,
+    /// The queries whose selection has been added.
+    queries: Vec<&'q Query>,
     /// The expressions that are evaluated but not yet visited.
     pending: Vec<&'q Expression>,
     visited_columns: BTreeSet<ColumnReference>,
@@ -199,6 +226,7 @@ impl<'q> Collector<'q> {
 
     /// Adds what determines the rows of `query` and their order.
     fn add_selection(&mut self, query: &'q Query) {
+        self.queries.push(query);
         for arm in &query.arms {
             if let Arm::Select(select) = arm {
                 let Select { from, filter, group_by, having, .. } = &**select;

@@ -44,6 +44,7 @@ pub use anabranch_frontend::{
     is_keyword, quote_identifier, split_list, split_statements, strip_marker, tokenize,
 };
 pub use deterministic::{DeterministicEngine, QueryInfo, QueryLimits, RowSelection, SourceRows};
+pub use dml::SequenceLog;
 pub use engine::{Engine, InterruptHandle, describe_views, require_synced_table};
 pub use error::SqlError;
 pub use evaluator::{

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anabranch_frontend::{
     ColumnReads, ExpressionKind, Query, find_expression_reads, find_reads, find_result_reads,
+    find_value_reads, list_queries,
 };
 use anabranch_table::{ColumnId, Schema, TableId, TableSchema};
 
@@ -53,6 +54,20 @@ fn find_number_column(table: &TableSchema) -> Option<ColumnId> {
 
 /// Returns the tables of which `query` yields the greatest key, the row with that key, or arithmetic on a count.
 pub(crate) fn find_numbered_tables(schema: &Schema, query: &Query) -> BTreeSet<TableId> {
+    let mut tables = find_directly_numbered_tables(schema, query);
+    // What a nested query finds gives the client a number only if the result has that table's key.
+    for nested in list_queries(query).into_iter().skip(1) {
+        tables.extend(find_directly_numbered_tables(schema, nested).into_iter().filter(|id| {
+            let column = schema.get_table(*id).and_then(|table| find_number_column(table));
+            let reads = find_value_reads(query);
+            reads.get(id).zip(column).is_some_and(|(columns, column)| columns.contains(&column))
+        }));
+    }
+    tables
+}
+
+/// Like [`find_numbered_tables`], without the conditions and the orders of nested queries.
+fn find_directly_numbered_tables(schema: &Schema, query: &Query) -> BTreeSet<TableId> {
     let mut tables = BTreeSet::new();
     let mut add_tables = |reads: ColumnReads, needs_key: bool| {
         tables.extend(reads.into_iter().filter_map(|(id, columns)| {
@@ -76,8 +91,13 @@ pub(crate) fn find_numbered_tables(schema: &Schema, query: &Query) -> BTreeSet<T
         _ => indexes.len() == 1,
     });
     if has_one_row {
-        let terms = query.order_by.iter().filter(|term| term.is_descending);
-        add_tables(find_expression_reads(query, terms.map(|term| &term.expression)), true);
+        for term in query.order_by.iter().filter(|term| term.is_descending) {
+            let reads = match term.expression.kind {
+                ExpressionKind::Position(index) => find_result_reads(query, &[index]).columns,
+                _ => find_expression_reads(query, [&term.expression]),
+            };
+            add_tables(reads, true);
+        }
     }
     tables
 }

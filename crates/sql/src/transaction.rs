@@ -54,7 +54,8 @@ pub struct Transaction {
     pub last_reads: Option<ReadSet>,
     /// The operations of the last statement that has edited rows, from the rows before it.
     pub last_operations: Option<OperationLog>,
-    pub(crate) sequences: SequenceLog,
+    /// A rollback that restores `reads` must restore this too, because it has the marks that `reads` still lacks.
+    pub sequences: SequenceLog,
     pub(crate) numbering: NumberingQueries,
     start_time: i64,
     /// The source of the keys of rows in tables without a primary key.

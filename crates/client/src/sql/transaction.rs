@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_sql::{
-    InterruptHandle, ReadLog, ReadSet, SqlError, Transaction, UnchangedRows, find_check_violations,
+    InterruptHandle, ReadLog, ReadSet, SequenceLog, SqlError, Transaction, UnchangedRows,
+    find_check_violations,
 };
 use anabranch_store::{LayeredStore, WriteGuard};
 use anabranch_table::{
@@ -64,6 +65,7 @@ struct Savepoint {
     start: Arc<Workspace>,
     snapshot: Snapshot,
     reads: ReadLog,
+    sequences: SequenceLog,
     parts: EditParts,
     unchanged_row_count: usize,
     claim_result: Option<crate::ResultSet>,
@@ -381,6 +383,7 @@ impl OpenTransaction {
             start,
             snapshot,
             reads,
+            sequences: self.rows.sequences.clone(),
             parts: self.parts.clone(),
             unchanged_row_count: self.list_unchanged_rows().len(),
         });
@@ -409,6 +412,7 @@ impl OpenTransaction {
             )?;
         }
         self.claim_result.clone_from(&self.savepoints[index].claim_result);
+        self.rows.sequences.clone_from(&self.savepoints[index].sequences);
         self.parts.clone_from(&self.savepoints[index].parts);
         if let Some(unchanged) = &mut self.rows.unchanged_rows {
             unchanged.rows.truncate(*unchanged_row_count);

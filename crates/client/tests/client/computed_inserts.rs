@@ -95,6 +95,18 @@ fn no_statement_form_hides_a_counter_that_its_transaction_advances() {
 }
 
 #[test]
+fn an_advance_that_is_rolled_back_neither_marks_an_insert_nor_hides_a_later_one() {
+    let insert = "INSERT OR IGNORE INTO jobs SELECT total + 1, 'build' FROM sequences";
+    let undone = format!("SAVEPOINT s; {ADVANCE}; ROLLBACK TO s");
+    for (sql, outcome) in [
+        (format!("{insert}; {undone}; {ADVANCE}"), " => conflict"),
+        (format!("{undone}; {insert}"), ""),
+    ] {
+        run_scenario(SCHEMA, ROWS, &format!("a push {sql}\nb commit {sql}\nb sync{outcome}"));
+    }
+}
+
+#[test]
 fn inserts_of_one_row_join() {
     for sql in [
         "INSERT INTO jobs VALUES (2, 'build')",
@@ -148,6 +160,23 @@ fn plain_inserts_conflict_once_their_clones_have_asked_for_the_greatest_key() {
         ("SELECT id FROM jobs ORDER BY 1 DESC LIMIT 1", insert, " => conflict"),
         ("SELECT max(id) FROM jobs", "REPLACE INTO jobs VALUES (2, 'build')", " => conflict"),
         ("SELECT max(id) FROM jobs", "INSERT OR IGNORE INTO jobs VALUES (2, 'build')", ""),
+        ("SELECT (SELECT id FROM jobs ORDER BY id DESC LIMIT 1) + 1", insert, " => conflict"),
+        (
+            "WITH j AS (SELECT * FROM jobs ORDER BY id DESC LIMIT 1) SELECT id FROM j",
+            insert,
+            " => conflict",
+        ),
+        ("SELECT * FROM jobs WHERE id = (SELECT max(id) FROM jobs)", insert, " => conflict"),
+        ("SELECT id FROM jobs UNION ALL SELECT 0 ORDER BY 1 DESC LIMIT 1", insert, " => conflict"),
+        ("SELECT count(*) + min(id) FROM jobs", insert, " => conflict"),
+        (
+            "SELECT (SELECT count(*) FROM jobs) + (SELECT count(*) FROM notes) + 1",
+            insert,
+            " => conflict",
+        ),
+        ("SELECT (SELECT count(*) FROM jobs) + (SELECT count(*) FROM notes)", insert, ""),
+        ("SELECT count(*) - count(kind) FROM jobs", insert, ""),
+        ("SELECT id, (SELECT kind FROM jobs ORDER BY id DESC LIMIT 1) FROM notes", insert, ""),
         ("SELECT max(id) FROM notes", insert, ""),
         ("SELECT id, max(kind) FROM jobs", insert, ""),
         ("SELECT count(*) FROM jobs", insert, ""),

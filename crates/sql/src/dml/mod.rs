@@ -18,4 +18,4 @@ mod write_buffer;
 pub(crate) use computed_keys::{is_integer, is_reference};
 pub(crate) use executor::execute_dml;
 pub(crate) use plan::DmlPlan;
-pub(crate) use sequence_log::SequenceLog;
+pub use sequence_log::SequenceLog;

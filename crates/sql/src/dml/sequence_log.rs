@@ -19,7 +19,7 @@ pub(crate) enum Sequence {
 
 /// The sequences that the statements of one transaction have used.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct SequenceLog {
+pub struct SequenceLog {
     advanced: BTreeSet<Sequence>,
     /// The marks that inserts get once a statement advances one of the sequences.
     pending_marks: BTreeMap<BTreeSet<Sequence>, ReadLog>,

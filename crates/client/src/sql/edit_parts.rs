@@ -17,10 +17,19 @@ const MAX_STASHED_COUNT: usize = 64;
 /// The states of one transaction that become stashed commits.
 #[derive(Clone, Default)]
 pub(super) struct EditParts {
-    /// The rows at the end of each finished part, with the operations since the end of the previous one.
-    finished: Vec<(Snapshot, OperationLog)>,
+    finished: Vec<FinishedPart>,
     /// The operations since the last of `finished`, or since the start of the transaction.
     current: OperationLog,
+}
+
+/// The edits before a statement that divides them.
+#[derive(Clone)]
+struct FinishedPart {
+    rows: Snapshot,
+    /// The operations since the end of the previous part.
+    operations: OperationLog,
+    /// The rows after the dividing statement.
+    rows_after_delete: Snapshot,
 }
 
 impl EditParts {
@@ -44,9 +53,13 @@ impl EditParts {
         if stashed_count + self.finished.len() < MAX_STASHED_COUNT
             && self.has_action_on_uncommitted_row(start, before, &operations)?
         {
-            self.finished.push((before.clone(), std::mem::replace(&mut self.current, operations)));
-        } else if let Some((part_start, _)) = self.finished.last() {
-            let snapshots = [part_start, before, &transaction.snapshot];
+            self.finished.push(FinishedPart {
+                rows: before.clone(),
+                operations: std::mem::replace(&mut self.current, operations),
+                rows_after_delete: transaction.snapshot.clone(),
+            });
+        } else if let Some(last) = self.finished.last() {
+            let snapshots = [&last.rows, before, &transaction.snapshot];
             transaction.has_stored_chunks |=
                 self.current.append_log(start.stores.get_nodes(), &operations, snapshots)?;
         }
@@ -60,23 +73,23 @@ impl EditParts {
         workspace: &mut Workspace,
         transaction: &Transaction,
     ) -> Result<()> {
-        let previous = workspace.get_snapshot()?;
+        let mut previous = workspace.get_snapshot()?;
         if self.finished.is_empty() {
             workspace.set_snapshot(&transaction.snapshot, &transaction.reads)?;
             return cancel_undone_writes(factory, workspace, &previous);
         }
         let mut reads: ReadLog = transaction.reads.clone();
-        for (index, (rows, operations)) in self.finished.iter().enumerate() {
-            reads.operations = operations.clone();
-            workspace.set_snapshot(rows, &reads)?;
-            // In the later parts, that would retract the inserts of the deleted children.
-            if index == 0 {
-                cancel_undone_writes(factory, workspace, &previous)?;
-            }
+        for part in &self.finished {
+            reads.operations = part.operations.clone();
+            workspace.set_snapshot(&part.rows, &reads)?;
+            cancel_undone_writes(factory, workspace, &previous)?;
             stash_edits(factory, workspace)?;
+            // The dividing statement must not retract the inserts of the children that it deletes.
+            previous = part.rows_after_delete.clone();
         }
         reads.operations = self.current.clone();
-        workspace.set_snapshot(&transaction.snapshot, &reads)
+        workspace.set_snapshot(&transaction.snapshot, &reads)?;
+        cancel_undone_writes(factory, workspace, &previous)
     }
 
     /// Returns whether `operations`, which start at the rows `before`, delete a committed row of `workspace`, and
@@ -102,7 +115,8 @@ impl EditParts {
             if changed_tables.iter().all(|table| table.id != row.table) {
                 return Ok(true);
             }
-            let (finished, mut row) = (self.finished.iter().rev().map(|it| &it.1), row.clone());
+            let (finished, mut row) =
+                (self.finished.iter().rev().map(|it| &it.operations), row.clone());
             let earlier = &workspace.get_working_set().reads.operations;
             for log in [&self.current].into_iter().chain(finished).chain([earlier]) {
                 match log.find_source(nodes, &row)? {

@@ -2,7 +2,7 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Upgrade};
-use anabranch_migrate::{Dialect, MigrationFile, MigrationRun, Plan};
+use anabranch_migrate::{Dialect, MigrateError, MigrationFile, MigrationRun, Plan};
 use anabranch_mirror::RunCache;
 use anabranch_table::SchemaVersion;
 
@@ -42,10 +42,24 @@ pub(super) fn switch_version(
     if !edited_tables.all(|&table| plan.preserves_rows(table)) {
         stash_edits(factory, workspace)?;
     }
+    let upgrade_stashed = |workspace: &Workspace| {
+        let stashed = workspace.get_working_set().stashed.as_ref();
+        stashed.map(|it| upgrade(&it.branch, &run)).transpose()
+    };
+    let upgraded = match upgrade_stashed(workspace) {
+        // The edits can have corrected or deleted the stashed rows that fail.
+        Err(Error::Migrate(MigrateError::RowsRejected { .. }))
+            if !workspace.get_working_set().tables.is_empty() =>
+        {
+            stash_edits(factory, workspace)?;
+            upgrade_stashed(workspace)?
+        }
+        result => result?,
+    };
     let mut edited = history.get_head(workspace.get_clean_branch())?;
     let working_set = workspace.edit_working_set();
-    if let Some(stashed) = &mut working_set.stashed {
-        (stashed.branch, run) = upgrade(&stashed.branch, &run)?;
+    if let Some((stashed, upgraded)) = working_set.stashed.as_mut().zip(upgraded) {
+        (stashed.branch, run) = upgraded;
     }
     if !working_set.tables.is_empty() {
         // The edited rows must meet the new constraints and enter the new indexes.

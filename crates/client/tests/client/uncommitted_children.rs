@@ -62,6 +62,26 @@ fn divided_commit_is_delivered_and_reverted_whole() {
 }
 
 #[test]
+fn edit_that_is_undone_after_a_division_meets_no_concurrent_write() {
+    let theirs = "UPDATE users SET name = 'ben' WHERE id = 2; INSERT INTO users VALUES (5, 'eve')";
+    let edit = "UPDATE users SET name = 'busy' WHERE id = 2; INSERT INTO users VALUES (5, 'temp')";
+    let undo = "UPDATE users SET name = 'bob' WHERE id = 2; DELETE FROM users WHERE id = 5";
+    for edits in [
+        format!("b commit {edit}; {INSERT}; {DELETE}; {undo}"),
+        format!("b edit {edit}; {INSERT}; {DELETE}\nb commit {undo}"),
+    ] {
+        for ending in [
+            "b sync\nfresh SELECT name FROM users => ben, eve".to_owned(),
+            format!(
+                "a push {RENAME}\nb choose theirs\nfresh {CHILDREN} => 7|1, 8|1, 9|8\nfresh SELECT name FROM users => kept, ben, eve"
+            ),
+        ] {
+            run_scenario(SCHEMA, ROWS, &format!("a push {theirs}\n{edits}\n{ending}"));
+        }
+    }
+}
+
+#[test]
 fn savepoint_undoes_a_division_of_an_explicit_transaction() {
     let remote = Remote::start(&[SCHEMA], ROWS);
     let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));

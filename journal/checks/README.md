@@ -27,11 +27,13 @@
 - [Testing the deltas of late rows](testing-the-deltas-of-late-rows.md)
 - [Testing the fixes of clients](testing-the-fixes-of-clients.md)
 - [Testing the fixes of inserts and types](testing-the-fixes-of-inserts-and-types.md)
+- [Testing the fixes of keys and cascades](testing-the-fixes-of-keys-and-cascades.md)
 - [Testing the fixes of lazy clones and claims](testing-the-fixes-of-lazy-clones-and-claims.md)
 - [Testing the fixes of limits](testing-the-fixes-of-limits.md)
 - [Testing the fixes of merges](testing-the-fixes-of-merges.md)
 - [Testing the fixes of operations](testing-the-fixes-of-operations.md)
 - [Testing the fixes of recovery, of the collector's tag and of held pushes](testing-the-fixes-of-recovery.md)
+- [Testing the changes of garbage collection](testing-the-fixes-of-space.md)
 - [Testing the fixes of stores and background processes](testing-the-fixes-of-stores.md)
 - [Testing the fixes that testers made](testing-the-fixes-of-testers.md)
 - [Testing batches and the fixes of the leader](testing-the-fixes-of-the-leader.md)

@@ -126,3 +126,7 @@ One run at 86ec45c4, with the same options but for the rows. **The disks stop it
 So the run needs disks of about 35 GB, and these had 24.5. Memory was no obstacle in my samples, with at most 3.7 GB on a node and 1.2 GB on a host.
 
 One follower was slow during the import, and held 17.8 GB for 10.9 GB of data until its next collection. By reading, it [copied the import twice](../bugs/open/follower-copies-bulk-commit-twice.md).
+
+### With the fix (96bca3fa)
+
+**Question.** Do the nodes now discard that build, and serve the fleet until the load ends?

@@ -151,6 +151,7 @@
 - [A prepared statement changed its result type without saying so](described-result-types.md)
 - [A paused reader of a diff blocked garbage collection](diff-reader-guard.md)
 - [A diff showed changes that no commit had made](diff-recomputes-irreproducible-migration.md)
+- [A report with two counts made later equal seeds conflict](difference-of-counts-stops-seeds.md)
 - [Nothing bounded the number of different migrations on a store](different-migrations-exhaust-memory.md)
 - [A child that was deleted directly returned with its parent](directly-deleted-child-returns.md)
 - [A discarded commit was accepted after its doubt was forgotten](discarded-push-is-accepted.md)
@@ -320,6 +321,7 @@
 - [A moved row gained the counter of the insert that it defeated](moved-row-gains-counter.md)
 - [`serve` loses commits after only `segments` was moved](moved-segments-directory.md)
 - [`serve` confirmed commits that it wrote to a deleted store](moved-store-loses-commits.md)
+- [A subquery for the greatest key did not make later inserts computed](nested-query-escapes-numbering.md)
 - [A new clone lacked the rows of local statements](new-clone-lacks-local-rows.md)
 - [A new clone skipped the local statements of migrations](new-clone-skips-local-statements.md)
 - [A new leader accepted a push that broke the staged migration](new-leader-skips-staged-check.md)
@@ -511,6 +513,7 @@
 - [A revision before a separating commit had one row for two inserts](revision-before-separation-fuses-rows.md)
 - [A new clone could not read a revision behind a late bulk commit](revision-behind-late-bulk-commit.md)
 - [A migration that rewrote a UNIQUE value hid its reuse](rewritten-value-hides-reuse.md)
+- [A rollback to a savepoint hid a key from a counter](rollback-drops-pending-key-mark.md)
 - [Root left files in a user's clone that the user could not read](root-creates-files-in-clone.md)
 - [A long history of one row blocked a small commit](row-history-blocks-commit.md)
 - [A query with a row limit returned a row of a later snapshot](row-limit-skips-isolation-check.md)
@@ -578,6 +581,7 @@
 - [A follower that could apply nothing was listed as serving](stalled-node-reports-serving.md)
 - [A startup option was cut at an escaped space](startup-option-is-cut.md)
 - [Stashed changes conflicted although later edits had removed the cause](stashed-changes-merge-alone.md)
+- [A migration failed on an uncommitted row that was already deleted](stashed-row-blocks-migration.md)
 - [A migration kept a SQLite connection for each statement](statement-count-exhausts-memory.md)
 - [A resolving statement restores a child under another parent](statement-restores-child-under-other-parent.md)
 - [A stopped sync left a clone with only the local rows of a claim](stopped-sync-applies-part-of-claim.md)
@@ -626,6 +630,7 @@
 - [A write reached the equal copy of another source after a forced retirement](undeliverable-commit-selects-equal-copy.md)
 - [An undeliverable delete blocked a later reference to its row](undeliverable-delete-blocks-later-reference.md)
 - [A completed resolution could not be pushed](undeliverable-resolution.md)
+- [A cell that one transaction changed and restored had a conflict](undone-edit-around-cascade-conflicts.md)
 - [Undoing or restoring a key update lost, repeated or restored rows](undone-key-update-loses-rows.md)
 - [Undoing a move lost updates of the moved row](undone-move-loses-updates.md)
 - [Undoing the move of a parent retracted an unrelated update](undone-move-retracts-later-update.md)
@@ -651,6 +656,7 @@
 - [A claim did not guard the keys that its upsert found absent](upsert-absent-keys.md)
 - [Three upsert increments gave 2](upsert-increment-is-lost.md)
 - [A UTF-16 file was imported with NUL bytes](utf16-without-byte-order-mark.md)
+- [`verify` reported a loss after a power loss during a collection](verify-reports-loss-after-power-loss.md)
 - [A settlement or a migration blocked its clone while it waited for the remote](waiting-for-remote-blocks-commits.md)
 - [A removed or diverged node answered waiting pulls](waiting-pull-without-barrier.md)
 - [A winning delete retracted all identical late inserts](winning-delete-retracts-identical-inserts.md)

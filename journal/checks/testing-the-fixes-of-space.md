@@ -8,6 +8,7 @@ It found no bug that they caused, and fixed one older bug. Nobody else has check
 | Run | Result |
 |---|---|
 | 65 shutdowns of an ext4 image without a log flush, 48 of which interrupted `gc`, on clones of 300,000 and 900,000 rows | No wrong row. [**`verify` reported a false loss**](../bugs/fixed/verify-reports-loss-after-power-loss.md) three times |
+| 35 such shutdowns of a single node, each just after a collection had removed a segment, with 119 to 762 MiB free | No acknowledged push was lost |
 | Three nodes with 12 kills and pauses and 36 collections, beside 23 rewrites and cancelled upgrades, 111 clones, 111 lazy clones, 45 backups and 719 small pushes | No failed command, wrong row or lost push |
 | Exports that stall for 125 s in a clone's own store, a shared store and a lazy clone, beside rewrites and killed collectors, in three rounds | Each returned one snapshot |
 | A bulk push, a clone and a backup that are paused for over 130 s, in two rounds, one with a restart of the node | All finished with the right rows |
@@ -26,4 +27,4 @@ before it migrates, so a migration fills a local table from the rows of its last
 - On a disk with no free byte, `gc` succeeded without freeing any of 221 MiB of garbage, because every segment had live records. Live data took three quarters of that disk.
 - If two collections of a node overlap, the second can remove a segment of the first that the shared view has never opened. A request on an older state could then miss a chunk within its 20 s. This was only read.
 - The background collector of a deleted clone wrote `deferred-removal` into a new copy at the same path, which made `cp` report an existing file. The copy was intact.
-- Not tried: a node's power loss or full disk during a collection, and stores above 2 GiB, where the sixteenth applies.
+- Not tried: a node's collection on a completely full disk, a killed fetch daemon, and stores above 2 GiB, where the sixteenth applies.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
+use anabranch_history::EntryReference;
 use anabranch_sql::{
     InterruptHandle, ReadLog, ReadSet, SequenceLog, SqlError, Transaction, UnchangedRows,
     find_check_violations,
@@ -31,6 +32,8 @@ pub(crate) struct OpenTransaction {
     storage: CloneStorage,
     /// The workspace that `rows` started from.
     start: Arc<Workspace>,
+    /// The last entry of the log when the transaction began.
+    initial_tip: EntryReference,
     pub rows: Transaction,
     parts: EditParts,
     /// Present once the transaction holds the clone's lock. It then has the state of `start`.
@@ -108,6 +111,7 @@ impl OpenTransaction {
     fn new(storage: &CloneStorage, start: Arc<Workspace>, rows: Transaction) -> Self {
         Self {
             storage: storage.clone(),
+            initial_tip: start.get_head().get_tip(),
             start,
             rows,
             parts: EditParts::default(),
@@ -353,9 +357,14 @@ impl OpenTransaction {
         let read_set = self.rows.read_set.take().ok_or(Error::ReadOnlyTransaction)?;
         let (matches, result) = (self.rows.reads.clone(), self.claim_result.take());
         let head = self.start.get_head().get_tip();
+        // A commit without writes changes the log, but no row.
+        let is_log_stale = read_set.has_read_log && head != self.initial_tip;
         let (update, edited) = self.into_parts()?;
         if update.get_head().get_tip() != head {
             return Err(Error::refuse(ErrorCode::Usage, "a claim cannot contain another commit"));
+        }
+        if is_log_stale {
+            return Err(Error::Serialization("another transaction added a commit".into()));
         }
         update.push_as_claim(connections, edited, &matches, read_set, message, result)
     }

@@ -61,9 +61,15 @@ pub(crate) fn cancel_undone_writes(
     };
     let (before, after) = (history.get_head(&stashed.branch)?, history.get_head(&branch)?);
     if contains_changes(history, &edited, &before, &after)? {
+        let originals = stashed.commits.iter().flat_map(|it| &it.replaced_commits);
+        let edits_ids = originals.filter(|it| it.is_uncommitted()).copied().collect_vec();
         let [commit] = commits;
         workspace.stash_commit(commit, branch);
         drop_retracted_commits(workspace)?;
+        // The remaining edits can have the same row under another key, and a copy can commit the dropped ones.
+        if workspace.get_working_set().stashed.is_none() {
+            workspace.edit_working_set().replaced_commits.extend(edits_ids);
+        }
         workspace.set_synced_rows(&edited)?;
     }
     Ok(())

@@ -95,6 +95,28 @@ impl RepetitionCheck<'_> {
         Ok(false)
     }
 
+    /// Returns whether `author` had a write to an older-version source of `row` from a left-out commit, and
+    /// lacked the repeated commit, which has the same write.
+    fn has_shared_source(
+        &self,
+        author: &Stamp,
+        origins: &[&Origin],
+        version: SchemaVersion,
+        row: &RowId,
+    ) -> Result<bool> {
+        for (source, _) in self.check.list_observed_inputs(origins, version, row, &[])? {
+            let previous = SchemaVersion(version.0 - 1);
+            if self
+                .find_unseen_commit(author, previous, &source, WriteSummary::is_shared)?
+                .is_some()
+                || self.has_shared_source(author, origins, previous, &source)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the conflict of the updates of `row` that a merge rule replaces by a value of the repeated
     /// commit, although their author had that value from the left-out one.
     fn check_merge_rules(&self, table: &TableSchema, row: RowId) -> Result<Option<Conflict>> {
@@ -113,13 +135,20 @@ impl RepetitionCheck<'_> {
             for write in
                 CellHeads::find(&incoming, at).heads.into_iter().filter(|it| !has_value(it))
             {
-                if let Some(repeated) = self.find_unseen_commit(
-                    &write.stamp,
+                let (author, origins) = (&write.stamp, Vec::from_iter(write.list_origins()));
+                let has_repeated_value = match self.find_unseen_commit(
+                    author,
                     rows.version,
                     &row,
                     WriteSummary::is_shared,
-                )? && (read_writes(repeated.position)?.first())
-                    .is_some_and(|it| it.stamp.id == repeated.id && has_value(it))
+                )? {
+                    Some(repeated) => (read_writes(repeated.position)?.first())
+                        .is_some_and(|it| it.stamp.id == repeated.id && has_value(it)),
+                    None => false,
+                };
+                if has_repeated_value
+                    || (write.get_observed_value(at) == Some(&merged[index])
+                        && self.has_shared_source(author, &origins, rows.version, &row)?)
                 {
                     columns.push(column.id);
                     break;

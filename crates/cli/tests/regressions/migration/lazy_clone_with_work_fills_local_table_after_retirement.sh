@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# After a retirement, a local statement of a lazy clone reads its pushed commits and not its undeliverable ones, as in a full clone.
+# After a retirement, a local statement of a lazy clone reads its pushed commits. If the clone has missed a commit, it reads the remote's rows.
 . "$(dirname "$0")/../common.sh"
 export ANABRANCH_DAEMON=off
 schema="CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY, v TEXT)"

@@ -33,7 +33,6 @@ pub(super) fn upgrade_lazy_local_tables(
     let find_upgrade_offset = |version: SchemaVersion| {
         compute_offset(migrations.chain.get(version.0 as usize - 1)?.entry_index, version)
     };
-    // Unpushed work is undeliverable, so the sync of a full clone also removes it before the migration.
     let has_late_commit =
         state.get_last_upstream_entry().is_some_and(|it| it.index > published.get_tip().index);
     let is_published_exact = !has_late_commit
@@ -41,6 +40,12 @@ pub(super) fn upgrade_lazy_local_tables(
     let has_all_commits = find_upgrade_offset(last)
         == compute_offset(state.published.index, own_version)
         || (!has_late_commit && state.progress.pushed_commit_count == published.get_commit_count());
+    // A full clone's local statements also read its undeliverable work, which the remote's rows lack.
+    let prefers_own_rows = has_all_commits
+        && (workspace.get_working_set().is_dirty() || workspace.has_unacknowledged_commits());
+    if prefers_own_rows && try_own_rows(workspace, published)? {
+        return Ok(());
+    }
     if is_published_exact {
         let mut attempt = workspace.clone();
         if adopt_local_tables_from_later_version(&mut attempt, published)? {
@@ -48,7 +53,7 @@ pub(super) fn upgrade_lazy_local_tables(
             return Ok(());
         }
     }
-    if has_all_commits && try_own_rows(workspace, published)? {
+    if has_all_commits && !prefers_own_rows && try_own_rows(workspace, published)? {
         return Ok(());
     }
 

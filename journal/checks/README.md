@@ -26,6 +26,8 @@
 - [Ten times the fleet on separate machines](ten-times-the-fleet-on-separate-machines.md)
 - [Testing the deltas of late rows](testing-the-deltas-of-late-rows.md)
 - [Testing the fixes of clients](testing-the-fixes-of-clients.md)
+- [Testing the fixes of claims, commit modes, imports and backups](testing-the-fixes-of-commit-modes.md)
+- [Testing the fixes of copies and lazy clones](testing-the-fixes-of-copies-and-lazy-clones.md)
 - [Testing the fixes of inserts and types](testing-the-fixes-of-inserts-and-types.md)
 - [Testing the fixes of keys and cascades](testing-the-fixes-of-keys-and-cascades.md)
 - [Testing the fixes of lazy clones and claims](testing-the-fixes-of-lazy-clones-and-claims.md)

@@ -126,6 +126,7 @@
 - [A copy without lineage passed to the row that an earlier rekey gave its source's key](copy-of-rekeyed-row-passes-to-other-row.md)
 - [A copy without lineage passed to another row where no redirect showed it](copy-passes-without-redirect.md)
 - [A copy of a clone raced with the automatic collection](copy-races-with-automatic-gc.md)
+- [A copy's key change of an uncommitted insert made a second row](copy-rekeys-uncommitted-insert.md)
 - [A copied clone with a read token could never discard its commit](copy-with-read-token-cannot-reset.md)
 - [Some keys from a counter escaped the mark of a computed insert](counter-key-escapes-the-mark.md)
 - [A CSV file with one named column kept its delimiters](csv-header-with-one-name.md)
@@ -277,6 +278,7 @@
 - [A lazy clone could not merge a deleted remote branch](lazy-clone-lost-log-of-deleted-branch.md)
 - [A lazy clone named only 16 of its roots](lazy-clone-named-only-sixteen-roots.md)
 - [A local statement of a lazy clone read its stale rows of a retired version](lazy-local-statement-read-retired-rows.md)
+- [A lazy clone filled a local table without its own unpushed work](lazy-local-table-lacked-own-work.md)
 - [The leader discarded every error of its resolution](leader-hides-resolution-errors.md)
 - [A leader that only the nodes could reach stopped all pushes](leader-unreachable-for-clients.md)
 - [A leader with a full or hung disk kept leading](leader-with-bad-disk.md)
@@ -309,6 +311,7 @@
 - [Merge rules gave a reference a parent that nobody had written](merge-rule-gives-reference-third-parent.md)
 - [A branch of the remote stayed at a retired version](merged-branch-outlives-retirement.md)
 - [`migrate` continued on the branch to which another process had switched](migrate-continues-on-other-branch.md)
+- [A migrated copy's update lost silently under a merge rule](migrated-copy-loses-update-under-merge-rule.md)
 - [A migration's ON UPDATE CASCADE moved a row twice](migration-cascade-applies-twice.md)
 - [A `migration` conflict retracted all of the losing side's writes to its row](migration-conflict-retracts-row.md)
 - [A migration's DELETE ignored ON DELETE RESTRICT](migration-ignores-restrict.md)

@@ -65,3 +65,22 @@ The slowest measured sync takes 4.3 to 5.2 s at the new commit, against 2.0 s at
 These runs do not show the cause.
 
 To test the kill, `fleet` needs to trigger it from the build's log line, or a store must delay the switch.
+
+## The small rollout in CI
+
+`remote/rollout_under_load_finishes_in_bounded_space` runs 60 s of load at 555 commits a second on 1.2 million rows. I ran its `fleet` command on an idle machine with 32 cores.
+The last column is three runs at once on one disk, with 125 s of load and 16 codegen units. All seven runs passed `fleet`'s checks and failed no sync, and the nodes logged 4 builds of version 2 and 3 of version 3.
+
+| | `f8e0d1bf`, one run | `ae2eb291`, two runs | `ae2eb291` on 8 cores | `5d028c50` on 6, 8 and 18 cores | Limit |
+|---|---|---|---|---|---|
+| Peak of a node, MB (about 250 at the start) | 801 to 932 | 751 to 831 | 781 to 846 | 906 to 1,111 | 2,000 |
+| Peak of the store without the administrator, MB | 728 | 705, 728 | 788 | 898 to 997 | 2,000 |
+| Collections of a node | 0 to 2 | 2 to 5 | 4 to 5 | 5 to 9 | 30, and at least 2 on all nodes together |
+| Switch to version 2, s | 29.1 | 29.1, 35.0 | 38.8 | 69.4 to 71.2 | None |
+| Time since the nodes' last build, s | 6.6 | 6.6, 12.6 | 13.1 | 0.9, 13.4, 27.0 | None |
+| Switch to version 3, s | 38.0 | 38.0, 38.1 | 41.3 | 73.0 to 74.0 | None |
+
+The limits detect repeated builds, continual or absent collections, and a peak of more than twice today's. **The earlier collector of `f8e0d1bf` meets them too**, because its peaks differ little at this size.
+
+The script does not assert that the switches come under load. They did in all seven runs, but the load lasted only 1.5 to 1.7 times as long, and a slow machine would fail by chance.
+The longer load did not widen that margin. I did not find out why its switches came later, or why one came 27 s after the nodes' last build.

@@ -64,7 +64,8 @@ Each node started at 0.91 to 0.99 GB. All peaks of disk use came after both swit
 The slowest measured sync takes 4.3 to 5.2 s at the new commit, against 2.0 s at the old one. Its p99 is also higher in each pair of runs, but is only the third or fourth slowest sample.
 These runs do not show the cause.
 
-To test the kill, `fleet` needs to trigger it from the build's log line, or a store must delay the switch.
+`fleet --kill-leader-after-build` now triggers the kill from the log. [Later runs with it](../decisions/bounding-the-peak-size.md#measurements) failed no sync, and had a p99 of 121 to 791 ms.
+At `4df88653` only the restarted node exceeded the disk limit, in two of three runs, and one switch came 19 s after the last build.
 
 ## The small rollout in CI
 

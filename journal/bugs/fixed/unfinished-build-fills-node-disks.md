@@ -24,6 +24,15 @@ None was built. Ending the upgrade would let one node's disk fail a rollout that
 
 A build that has met the reserve starts from the beginning, and one that would have fitted with less than that eighth to spare now waits for space. The upgrade stays pending until it is cancelled.
 
+## Limits
+
+A model that did not write the fix read it, and reproduced none of these.
+
+- A node keeps a finished result, so a build that barely fits can still let the commits fill the disk. It leaves the larger reserve, however.
+- A restart forgets the shortage, and the node builds up to the reserve once more.
+- A brief shortage from another cause discards the whole progress, and the delay of the retry counts a wait in the queue of builds too.
+- A follower that has discarded its result just before the switch must build it again, and applies nothing meanwhile.
+
 ## Tests
 
 `storage/build_that_does_not_fit_keeps_node_disk_full`. The reserve's size has no test, because it exceeds the fixed one only for a store of gigabytes.

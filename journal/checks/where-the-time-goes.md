@@ -283,3 +283,7 @@ All 29 of the slowest syncs waited for their own clone's upgrade. A `migrate` to
 | Its p99 | 72 ms | 40 ms | The network's own tail is above the target of 25 ms. The rest is mostly the remote, on machines that the hypervisor pauses |
 | The time until the switch | 247 s | About 90 s, as on the median host | The switch waits for the slowest store |
 | Sync p99 at 2 million an hour | 39 s | 240 ms on those machines | Late pushes share one queue, and a host writes whole leaves for each late row |
+
+## After the fixes of the limits
+
+**Question.** A node's build now leaves an eighth of the store's size free. Does the rekey of 60 million rows still fit on these disks at 20,000 syncs an hour? Three nodes and three hosts answer that, before 100 hosts are borrowed.

@@ -108,7 +108,9 @@ impl GarbageCollector {
     pub fn collect_garbage(&self, is_exhaustive: bool) -> Result<GcReport> {
         let start_time = Instant::now();
         let list_roots = || self.list_live_roots().map_err(ServerError::into_store_error);
-        let is_cancelled = || self.stop_signal.is_set();
+        // The chunks that only a lost file refers to would count as garbage.
+        let is_cancelled =
+            || self.stop_signal.is_set() || self.storage.repairer.damage.has_lost_file();
         let release_views = |paths: &[PathBuf]| self.storage.view.release_segments(paths);
         let is_lost = |hash: &ChunkHash| self.storage.repairer.damage.is_lost(hash);
         let options = GcOptions {

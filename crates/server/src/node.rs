@@ -153,6 +153,7 @@ impl Drop for RunningNode {
         components.builds.stop();
         runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
         self.pipeline_thread.take().map(JoinHandle::join);
+        components.storage.restore_files_before_exit();
         if let Err(error) = components.storage.save_root_list() {
             tracing::warn!(%error, "cannot save the list of retained roots");
         }

@@ -44,14 +44,11 @@ impl DamageRecovery {
 
     /// Requests a scrub if a file has disappeared, or if a lost chunk has become available.
     fn look_for_changes(&self) -> Result<()> {
-        let (disk, repairer) = (self.storage.get_disk(), &self.storage.repairer);
-        let status = disk.check_inventory()?;
-        if let InventoryStatus::Incomplete(path) = &status {
-            tracing::error!(?path, "the store is damaged: a file was deleted or truncated");
-            disk.remove_inventory()?;
-        }
+        let repairer = &self.storage.repairer;
+        let status = self.storage.repair_lost_files()?;
         let is_available = |hash: &ChunkHash| {
-            disk.find_chunk(hash).is_some() || repairer.fetch_chunks(&[*hash]).is_ok()
+            self.storage.get_disk().find_chunk(hash).is_some()
+                || repairer.fetch_chunks(&[*hash]).is_ok()
         };
         if !repairer.damage.is_scrub_requested()
             && (status != InventoryStatus::Complete

@@ -53,10 +53,10 @@ impl Scrubber {
 
     fn scrub_store(&self) -> Result<()> {
         let (storage, damage) = (&self.storage, &self.storage.repairer.damage);
+        // Only a scrub that starts after the loss of a file shows that the loss is repaired.
+        let lacks_inventory = storage.repair_lost_files()? == InventoryStatus::Absent;
         let (request_count, is_requested) =
             (damage.get_request_count(), damage.is_scrub_requested());
-        // Only a scrub that starts after the loss of a file shows that the loss is repaired.
-        let lacks_inventory = storage.get_disk().check_inventory()? == InventoryStatus::Absent;
         let initial_state = self.states.get_applied();
         if initial_state.generation == 0 {
             // The state is not loaded yet, so its roots are unknown.
@@ -76,6 +76,8 @@ impl Scrubber {
         if !lost_chunks.is_empty() && self.rebuild_damaged_indexes()? {
             lost_chunks = self.run_paced_scrub(true, &list_roots)?;
         }
+        // A file that was lost meanwhile may have held chunks that this scrub had already read.
+        storage.repair_lost_files()?;
         let (disk, node) = (storage.get_disk(), self.cluster.get_node()?);
         let (_guard, state) = (disk.begin_write()?, self.states.get_applied());
         if state.generation != generation {

@@ -15,6 +15,8 @@ struct Findings {
     /// The number of signs of damage, and how many of them preceded the last complete scrub.
     request_count: u64,
     served_request_count: u64,
+    /// The value of `request_count` after the last loss of a file that could not be restored.
+    lost_file_request_count: u64,
 }
 
 /// Identifies the requests for a scrub that were made up to some moment.
@@ -25,6 +27,19 @@ impl DamageRegistry {
     /// Has the whole store checked soon, since damage is rarely confined to one chunk.
     pub fn request_scrub(&self) {
         self.0.lock().request_count += 1;
+    }
+
+    /// Requests a scrub because the store lacks an unknown set of chunks.
+    pub fn report_lost_file(&self) {
+        let mut findings = self.0.lock();
+        findings.request_count += 1;
+        findings.lost_file_request_count = findings.request_count;
+    }
+
+    /// Returns whether no complete scrub has followed the last [`Self::report_lost_file`].
+    pub fn has_lost_file(&self) -> bool {
+        let findings = self.0.lock();
+        findings.served_request_count < findings.lost_file_request_count
     }
 
     /// Requests a scrub if there are lost chunks, which a state that was replaced may not need.

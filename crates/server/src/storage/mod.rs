@@ -8,6 +8,7 @@
 pub(crate) mod cold_disk;
 mod damage;
 mod leases;
+mod lost_files;
 mod repair;
 mod scrub;
 mod store;

@@ -41,6 +41,8 @@ pub(crate) struct Storage {
     pub roots: RootRegistry,
     /// The root of the newest checkpoint.
     pub checkpoint_root: Mutex<Option<ChunkHash>>,
+    /// Held during the response to a lost file, so that no scrub starts or ends meanwhile.
+    pub(super) file_repair_mutex: Mutex<()>,
 }
 
 impl Storage {
@@ -79,6 +81,7 @@ impl Storage {
             repairer,
             leases,
             checkpoint_root,
+            file_repair_mutex: Mutex::default(),
         })
     }
 

@@ -185,6 +185,39 @@ fn running_sole_voter_rewrites_files_that_were_deleted() {
     assert_node_has_head(&cluster, 0, &clone);
 }
 
+fn delete_segments(cluster: &TestCluster) {
+    let directory = cluster.get_report().nodes[0].data_directory.join("store/segments");
+    let entries: Vec<_> = std::fs::read_dir(directory).unwrap().collect();
+    entries.into_iter().for_each(|entry| std::fs::remove_file(entry.unwrap().path()).unwrap());
+}
+
+#[test]
+fn sole_voter_that_stops_right_after_a_deletion_keeps_its_data() {
+    let (mut cluster, clone, _) = start_cluster(1, 8);
+    for _ in 0..2 {
+        delete_segments(&cluster);
+        cluster.stop_node(0);
+        cluster.start_node(0);
+        assert_node_has_head(&cluster, 0, &clone);
+    }
+}
+
+#[test]
+fn checkpoint_after_a_deletion_survives_a_crash() {
+    // At this rate no scrub ends, so only the restoration of the files can save the rows.
+    let scrub_chunks_per_second = NonZeroU32::MIN;
+    let limits = Limits { checkpoint_entry_count: 8, scrub_chunks_per_second, ..Limits::default() };
+    let mut cluster = TestCluster::start_for_failover_with(1, limits);
+    let mut clone = create_tracker(&cluster);
+    clone.write(&format_bulk_insert(1, 20_000));
+    write_until_checkpoints(&cluster, &mut clone);
+    delete_segments(&cluster);
+    write_until_checkpoints(&cluster, &mut clone);
+    cluster.kill_node(0);
+    cluster.start_node(0);
+    assert_node_has_head(&cluster, 0, &clone);
+}
+
 #[test]
 fn chunk_that_no_node_has_fails_only_the_requests_that_need_it() {
     let (mut cluster, mut clone, mut other) = start_cluster(3, 8);

@@ -202,6 +202,18 @@ impl DiskStore {
         }
     }
 
+    /// Ends this process's appends to `segment`, whose file was deleted. The next sync writes the unsynced
+    /// records of an open one again.
+    pub(super) fn seal_deleted_segment(&self, segment: &Segment) -> Result<()> {
+        // The threads of this process share the segment's lock, so only this mutex excludes their puts.
+        let _last_segment = self.shared.append.last_segment.lock();
+        if segment.is_open_unless_unlinked()? {
+            segment.fail_if_unlinked(&*self.shared.file_system)?;
+            segment.write_state(SegmentState::Sealed).with_path("seal", &segment.path)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn add_unsynced(&self, segment: &Arc<Segment>, slots: &[Slot]) {
         let mut unsynced = self.shared.append.unsynced.lock();
         match unsynced.iter_mut().find(|entry| entry.segment.name == segment.name) {

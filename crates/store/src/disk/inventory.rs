@@ -12,6 +12,7 @@ use anabranch_base::{decode, encode};
 
 use super::DiskStore;
 use super::segment::{Segment, SegmentName, SegmentState};
+use super::view::SegmentList;
 use crate::envelope::{self, Magic};
 use crate::error::ignore_not_found;
 use crate::{IoResultExt, Lock, Result, StoreError};
@@ -62,11 +63,31 @@ impl DiskStore {
     /// ends the appends to open segments that were deleted.
     pub fn remove_inventory(&self) -> Result<()> {
         let lock = self.lock_inventory()?;
+        self.remove_incomplete_copy()?;
         self.remove_inventory_file(&lock)?;
         while let Some(segment) = self.find_unlinked_open_segment()? {
-            segment.write_state(SegmentState::Sealed).with_path("seal", &segment.path)?;
+            self.seal_deleted_segment(&segment)?;
         }
         Ok(())
+    }
+
+    /// Returns whether the inventory lists the segment `name`.
+    pub(super) fn is_in_inventory(&self, name: SegmentName) -> Result<bool> {
+        Ok(self.read_inventory()?.is_some_and(|it| it.contains_key(&name.to_string())))
+    }
+
+    /// Returns the current segments, and fails if they lack a record that the inventory covers. Marking would
+    /// take the chunks below such a record for garbage. The caller holds the collector's lock.
+    pub(super) fn list_complete_segments(&self) -> Result<SegmentList> {
+        let (inventory, segments) = (self.read_inventory()?, self.view.refresh()?);
+        let mut lengths = Inventory::new();
+        for segment in segments.iter().filter(|_| inventory.is_some()) {
+            lengths.insert(segment.name.to_string(), segment.get_length()?);
+        }
+        match inventory.iter().flatten().find(|(name, length)| lengths.get(*name) < Some(length)) {
+            Some((name, _)) => Err(create_loss_error(self.view.directory.join(name))),
+            None => Ok(segments),
+        }
     }
 
     /// Prepares the removal of the segments with `names`. The caller holds the returned lock until
@@ -89,8 +110,7 @@ impl DiskStore {
     fn update_inventory_without(&self, _: &Lock, excluded_names: &[SegmentName]) -> Result<()> {
         let Some(previous) = self.read_inventory()? else { return Ok(()) };
         if let Some(path) = self.find_lost_segment(&previous)? {
-            let reason = "the file was deleted or truncated".into();
-            return Err(StoreError::CorruptFile { path, reason });
+            return Err(create_loss_error(path));
         }
         let current = self.list_segment_lengths(&previous, excluded_names)?;
         if current == previous { Ok(()) } else { self.write_inventory(&current) }
@@ -160,9 +180,13 @@ impl DiskStore {
         self.shared.file_system.write_file_atomically(&path, &bytes).with_path("write", &path)
     }
 
-    fn lock_inventory(&self) -> Result<Lock> {
+    pub(super) fn lock_inventory(&self) -> Result<Lock> {
         self.lock_with_timeout(FILE_NAME, LOCK_TIMEOUT)?.ok_or_else(|| {
             StoreError::Busy(format!("the inventory of {} is locked", self.directory().display()))
         })
     }
+}
+
+fn create_loss_error(path: PathBuf) -> StoreError {
+    StoreError::CorruptFile { path, reason: "the file was deleted or truncated".into() }
 }

@@ -21,6 +21,7 @@ mod lease;
 mod pins;
 mod record;
 mod references;
+mod restoration;
 mod scrub;
 mod segment;
 mod segment_writer;

@@ -149,6 +149,15 @@ impl View {
         }
     }
 
+    /// Replaces the segment with the name of `segment`, whose file has the same records.
+    pub fn replace_segment(&self, segment: Arc<Segment>) {
+        if let Some(known) = &mut *self.segments.write()
+            && let Ok(index) = find_segment(known, segment.name)
+        {
+            Arc::make_mut(known)[index] = segment;
+        }
+    }
+
     /// Returns the newest intact copy of a chunk in the segments seen so far. If there is none,
     /// but there is a copy that is damaged or unreadable, returns that error.
     pub fn find_record(&self, hash: &ChunkHash) -> Result<Option<Location>> {

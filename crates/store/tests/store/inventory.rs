@@ -116,3 +116,59 @@ fn deleted_segment_that_the_inventory_lacks_is_reported_after_a_later_sync() {
     store.create_inventory().unwrap();
     assert_eq!(store.check_inventory().unwrap(), InventoryStatus::Complete);
 }
+
+#[test]
+fn deleted_segments_are_restored_from_their_descriptors() {
+    let process = SimulatedFileSystem::new(0);
+    let store = create_store(&process);
+    store.create_inventory().unwrap();
+    publish_tree(&store, 0).unwrap();
+    let sealed_root = publish_tree(&store, 100).unwrap();
+    collect_all(&store).unwrap();
+    let unsynced_root = put_tree(&store, create_leaves(200..208, 100));
+    let segments = list_segments(&process);
+    segments.iter().for_each(|(path, _)| process.remove_file(path).unwrap());
+
+    assert!(store.restore_deleted_segments().unwrap() > 28);
+    assert_eq!(list_segments(&process), segments, "the collected segment must stay deleted");
+    assert_eq!(store.check_inventory().unwrap(), InventoryStatus::Complete);
+    assert_eq!(store.restore_deleted_segments().unwrap(), 0);
+    let later_root = publish_tree(&store, 300).unwrap();
+    let store = open_store(&process.lose_power());
+    for (root, leaf_count) in [(sealed_root, 20), (unsynced_root, 8), (later_root, 20)] {
+        assert_eq!(read_leaves(&store, &root).unwrap().len(), leaf_count);
+    }
+}
+
+#[test]
+fn collection_keeps_the_descendants_of_a_segment_that_is_restored_meanwhile() {
+    for operation_count in 0.. {
+        let process = SimulatedFileSystem::new(0);
+        let store = create_store(&process);
+        store.create_inventory().unwrap();
+        let child = publish_tree(&store, 0).unwrap();
+        collect_all(&store).unwrap();
+        let parent = Chunk::new(&[child], b"parent");
+        store.put_chunks(std::slice::from_ref(&parent)).unwrap();
+        store.sync().and_then(|()| store.update_inventory()).unwrap();
+        store.write_reference("head", &parent.hash()).unwrap();
+        process.remove_file(&list_segments(&process).pop().unwrap().0).unwrap();
+
+        let (collector, node) = (process.spawn_process(), store.clone());
+        let counter = std::sync::atomic::AtomicU64::new(0);
+        collector.set_operation_hook(move || {
+            if counter.fetch_add(1, std::sync::atomic::Ordering::Relaxed) == operation_count
+                && node.try_lock("inventory").unwrap().is_some()
+            {
+                node.restore_deleted_segments().unwrap();
+            }
+        });
+        let result = open_store(&collector).collect_garbage(&GcOptions::default());
+        let is_restored_late = store.restore_deleted_segments().unwrap() > 0;
+        assert_eq!(read_leaves(&open_store(&process), &child).unwrap().len(), 20);
+        if is_restored_late {
+            assert_eq!(result.unwrap_err().get_code(), ErrorCode::Corrupt);
+            break;
+        }
+    }
+}

@@ -338,7 +338,8 @@ impl DiskStore {
         let nonce = owner.map(|owner| self.tag_state(owner, &mut roots.hashes)).transpose()?;
         removed.release_time = Instant::now() + options.release_delay;
         condemned.retain(|name| name.sequence >= roots.end_sequence);
-        let segments = self.view.refresh()?;
+        let segments =
+            if options.dry_run { self.view.refresh() } else { self.list_complete_segments() }?;
         let marks = mark::mark_reachable(&segments, &condemned, roots.hashes, options)?;
         drop(segments);
         report.live_bytes = marks.iter().map(|marks| marks.live_bytes).sum();

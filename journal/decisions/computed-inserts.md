@@ -77,4 +77,4 @@ The trial assumed that the inserting transaction is all the evidence. A seed doe
 | Remove the record at the next commit | One query can number the rows of several commits |
 | **An empty file for each table, created by a query for `max` of its key, for its last row, or for arithmetic on its count** | Chosen |
 
-A query that cannot create the file, as on a read-only disk, still answers. An insert that cannot tell whether the file exists counts as computed.
+A query that cannot create the file fails, unless the clone is read-only, and [a migration marks the copies of a table](../bugs/fixed/numbering-record-was-missing.md). An insert that cannot tell whether the file exists counts as computed.

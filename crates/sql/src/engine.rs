@@ -158,8 +158,11 @@ impl Engine {
         }
         let _budget = session.connection.enter_budget()?;
         let mut fork_reads = None;
-        if let PlanAction::Dml(_) = plan.action {
-            transaction.collect_fork_reads();
+        match &plan.action {
+            PlanAction::Query(query) => {
+                transaction.numbering.record_tables(&query.info.numbered_tables)?
+            }
+            PlanAction::Dml(_) => transaction.collect_fork_reads(),
         }
         if transaction.read_set.is_some()
             || transaction.is_recording_fork
@@ -175,9 +178,6 @@ impl Engine {
                 let reads = Arc::new(ReadSet::from_whole_tables(&scope.read_columns));
                 transaction.lock_fork_reads().running.push(Arc::clone(fork_reads.insert(reads)));
             }
-        }
-        if let PlanAction::Query(query) = &plan.action {
-            transaction.numbering.record_tables(&query.info.numbered_tables);
         }
         let result = match &plan.action {
             PlanAction::Query(query) => sink.begin(&query.info.columns).and_then(|()| {

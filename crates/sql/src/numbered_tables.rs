@@ -10,6 +10,7 @@ use anabranch_frontend::{
 };
 use anabranch_table::{ColumnId, Schema, TableId, TableSchema};
 
+use crate::SqlError;
 use crate::dml::{is_integer, is_reference};
 
 /// The tables for whose greatest key any transaction of a database has asked.
@@ -17,8 +18,8 @@ pub trait NumberedTables: Send + Sync {
     /// Returns whether `table` may have been recorded.
     fn contains_table(&self, table: TableId) -> bool;
 
-    /// Records `table`, and returns whether it was absent. A database that cannot be written records nothing.
-    fn record_table(&self, table: TableId) -> bool;
+    /// Records `table`, and returns whether it was absent. A read-only database records nothing.
+    fn record_table(&self, table: TableId) -> Result<bool, SqlError>;
 }
 
 /// One transaction's access to the [`NumberedTables`] of its database.
@@ -30,10 +31,14 @@ pub(crate) struct NumberingQueries {
 }
 
 impl NumberingQueries {
-    pub fn record_tables(&mut self, tables: &BTreeSet<TableId>) {
-        if let Some(shared) = &self.shared {
-            self.added_tables.extend(tables.iter().filter(|&&table| shared.record_table(table)));
+    pub fn record_tables(&mut self, tables: &BTreeSet<TableId>) -> Result<(), SqlError> {
+        let Some(shared) = &self.shared else { return Ok(()) };
+        for &table in tables {
+            if shared.record_table(table)? {
+                self.added_tables.insert(table);
+            }
         }
+        Ok(())
     }
 
     /// Returns whether a query may have given the client the next key of `table`. For a key of several columns,

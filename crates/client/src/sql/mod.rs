@@ -25,6 +25,7 @@ pub use commit_mode::CommitMode;
 pub use connection::{Connection, TransactionStatus, is_connection_setting};
 pub(crate) use connection::{connect_sql, connect_sql_at, require_branch};
 pub use json::{JsonCell, JsonRow, make_names_distinct};
+pub(crate) use numbered_tables::mark_copied_tables;
 pub use procedures::has_side_effects;
 pub use script::{ScriptOptions, ScriptReport};
 pub(crate) use transaction::{OpenTransaction, edit_rows, find_first_violation};

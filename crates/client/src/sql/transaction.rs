@@ -19,6 +19,7 @@ use itertools::Itertools;
 use super::concurrent_changes::ConcurrentChanges;
 use super::edit_parts::EditParts;
 use super::moved_rows::MovedRows;
+use super::numbered_tables::TableMarkers;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneLock, CloneStorage, Update, Workspace, acquire_write_lock};
@@ -83,8 +84,10 @@ impl OpenTransaction {
     ) -> Result<Self> {
         let update = is_exclusive.then(|| begin_update(storage, &interrupt)).transpose()?;
         let start = storage.load_workspace()?;
+        let markers =
+            TableMarkers { storage: storage.clone(), version: start.get_head().get_version() };
         let rows = Transaction::new(start.get_snapshot()?, &start.state.id.0)
-            .with_numbered_tables(Arc::new(storage.clone()));
+            .with_numbered_tables(Arc::new(markers));
         let mut transaction = Self { update, interrupt, ..Self::new(storage, start, rows) };
         if !is_exclusive {
             transaction.record_unchanged_rows();

@@ -6,13 +6,14 @@ use std::sync::atomic::Ordering;
 
 use anabranch_base::ErrorCode;
 use anabranch_store::{StoreError, WriteGuard};
-use anabranch_table::SchemaVersion;
+use anabranch_table::{ChainHash, SchemaVersion};
 
 use super::collection::{acquire_write_lock, release_version, remove_collected_segments};
 use super::push_mark::encode_annotation;
 use super::{
     CloneLock, CloneState, CloneStorage, MissingChunkPolicy, Stores, Workspace, register_clone,
 };
+use crate::sql::mark_copied_tables;
 use crate::{Error, Result};
 
 /// Applies `edit`, which must change no root, to the clone's state. It needs none of its chunks.
@@ -58,6 +59,8 @@ pub(crate) struct Update {
     pub storage: CloneStorage,
     workspace: Workspace,
     saved_state: CloneState,
+    /// The schema version of `saved_state`, and its chain hash.
+    saved_version: (SchemaVersion, ChainHash),
     /// The oldest schema version that the clone used at the start.
     oldest_version: SchemaVersion,
     /// Whether a save has allowed a push, whose outcome is lost if a later save fails.
@@ -101,6 +104,7 @@ impl Update {
         Self {
             storage: storage.clone(),
             oldest_version,
+            saved_version: get_current_version(&workspace),
             workspace,
             saved_state,
             may_have_pushed: false,
@@ -190,6 +194,13 @@ impl Update {
             // This never causes a write of its own, and a record that stays is skipped by its receipt.
             self.workspace.remove_delivered_outcomes(&self.storage).ok();
         }
+        // Another chain of migrations shares the published ones.
+        let (version, chain_hash) = self.saved_version;
+        let common_version = match self.workspace.get_head().has_version(version, chain_hash) {
+            true => version,
+            false => version.min(self.saved_state.branch.published_version),
+        };
+        mark_copied_tables(&self.storage, &self.workspace, common_version)?;
         let Workspace { stores, state, .. } = &mut self.workspace;
         if *state != self.saved_state {
             let get_mount_id = || self.storage.get_state_file().get_mount_id();
@@ -199,6 +210,9 @@ impl Update {
         }
         save_state(&self.storage, lock, stores, &self.saved_state, state)?;
         self.saved_state = state.clone();
+        self.saved_version = get_current_version(&self.workspace);
+        // A query takes no lock, so it can have marked a table during the save.
+        mark_copied_tables(&self.storage, &self.workspace, common_version).ok();
         Ok(())
     }
 
@@ -222,6 +236,10 @@ impl Update {
         }
         Ok(())
     }
+}
+
+fn get_current_version(workspace: &Workspace) -> (SchemaVersion, ChainHash) {
+    (workspace.get_head().get_version(), workspace.get_head().get_chain_hash())
 }
 
 fn get_oldest_version(workspace: &Workspace) -> SchemaVersion {

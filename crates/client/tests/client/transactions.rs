@@ -570,3 +570,49 @@ fn open_transaction_fails_only_if_the_table_of_its_changed_parent_lost_rows() {
         assert_eq!(clone.query(GRANTEE_QUERY), if is_reset { "" } else { "Ben" });
     }
 }
+
+#[test]
+fn query_for_the_greatest_key_counts_for_the_copies_of_its_table() {
+    let columns = "(id INTEGER PRIMARY KEY, amount INTEGER)";
+    let schema = format!("CREATE TABLE ledger {columns}; CREATE TABLE other {columns}");
+    let copy = |query: &str| format!("CREATE TABLE copy {columns}; INSERT INTO copy {query};");
+    let replace = "DROP TABLE ledger; ALTER TABLE copy RENAME TO ledger";
+    let stage = "CREATE TABLE staged (id INTEGER, amount INTEGER);
+        INSERT INTO staged SELECT * FROM ledger; DROP TABLE ledger";
+    let backfill = "UPDATE other SET amount = (SELECT amount FROM ledger WHERE id = other.id)";
+    for (migrations, table, is_conflict) in [
+        (vec![copy("SELECT * FROM ledger") + replace], "ledger", true),
+        (vec![copy("SELECT id, sum(amount) FROM ledger GROUP BY id") + replace], "ledger", true),
+        (vec![copy("SELECT * FROM ledger")], "copy", true),
+        (vec![copy("SELECT id + 0, amount FROM ledger")], "copy", true),
+        (vec![stage.into(), copy("SELECT * FROM staged")], "copy", true),
+        (vec![copy("SELECT amount, id FROM ledger")], "copy", false),
+        (vec![copy("SELECT * FROM other")], "copy", false),
+        (vec![backfill.into()], "other", false),
+    ] {
+        // An open transaction still reads the old table after the migration.
+        for is_query_late in [false, true] {
+            let texts =
+                Vec::from_iter([&schema].into_iter().chain(&migrations).map(String::as_str));
+            let remote = Remote::start(&texts, "INSERT INTO ledger VALUES (1, 100)");
+            let clones = ["first", "second"].map(|name| remote.create_clone(name));
+            remote.upgrade_to(texts.len() as u32);
+            for clone in &clones {
+                let (mut reader, query) =
+                    (clone.connect_sql().unwrap(), "SELECT max(id) FROM ledger");
+                reader.query("BEGIN", &[]).unwrap();
+                reader
+                    .query(if is_query_late { "SELECT * FROM other" } else { query }, &[])
+                    .unwrap();
+                clone.migrate_from_remote();
+                reader.query(query, &[]).unwrap();
+            }
+            for clone in &clones {
+                clone.commit_sql(&format!("INSERT INTO {table} VALUES (2, -10)"));
+            }
+            clones[0].sync();
+            let code = clones[1].try_sync().err().map(|error| error.get_code());
+            assert_eq!(code, is_conflict.then_some(ErrorCode::Conflict), "{migrations:?}");
+        }
+    }
+}

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Two equal rows do not become one if a migration has rebuilt their table since a query computed their key.
-# Cause: the file .anabranch/numbered-ID names the table by its ID, and the copy has another one.
 # CONTROL=1 migrates before the query.
 . "$(dirname "$0")/../common.sh"
 columns="(id INTEGER PRIMARY KEY, amount INTEGER)"

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Two equal rows do not become one if the disk was full when a query computed their key. That query may fail instead.
-# Cause: a query that cannot create the file .anabranch/numbered-ID still answers, and leaves no other record.
 # CONTROL=1 injects no error.
 . "$(dirname "$0")/../common.sh"
 require_programs strace

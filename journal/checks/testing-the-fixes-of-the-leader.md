@@ -8,7 +8,7 @@ The earlier build is a release build from before them. The machine was heavily l
 | Find | State |
 |---|---|
 | [Each batch of late commits runs a migration again](../bugs/fixed/late-batches-repeat-recomputation.md) | Fixed by the tester, so nobody has checked that fix independently |
-| After about 15 alternating choices of `ours` across a migration, a backfilled column keeps the value that it derived from the loser's older write. The winner's earliest updates can only be reverted together, as the refusal says | [A cost of the bound on amendments](../bugs/fixed/repeated-ours-amends-older-version.md#cost). The earlier build restored the winner's older write each time |
+| After about 15 alternating choices of `ours` across a migration, a backfilled column keeps the value that it derived from the loser's older write. The winner's earliest updates can only be reverted together, as the refusal says | The column is [fixed](../bugs/fixed/repeated-ours-keeps-derived-column.md). The reverts are [a cost of the bound on amendments](../bugs/fixed/repeated-ours-amends-older-version.md#cost). The earlier build restored the winner's older write each time |
 
 No run lost a write or applied one twice.
 

@@ -38,6 +38,17 @@ required them to have the status that the winner's author saw. Only the last opt
 
 If the guard does not accept what the choice has left, it names the older cell in the next round, and that loses as before.
 
+## Older writes that a migration reads
+
+That rule [gave a derived column the loser's value](../bugs/fixed/repeated-ours-keeps-derived-column.md). Only the last option was built.
+
+| Option | Result |
+|---|---|
+| List the winner's older write as discarded | The bound holds, but the winner still loses a value without a conflict in that column |
+| Never leave a write whose column a migration reads | No trial is needed, but a backfill that gives both sides one value loses the bound |
+| The resolving commit writes the derived cells at the newest version | The bound holds for cells, but not for selected rows, keys or sums. Each later choice must recognize those writes and write them again, or their amendments grow instead. That needs a mark in the commit, writes in the leader's resolutions, and a new format of a stopped merge |
+| **Leave the writes if a trial merge shows the same rows either way** | The rows are those of the model for every kind of derivation. The bound is lost exactly where the derived rows alternate |
+
 ## What is left
 
 The other cases without a bound still grow if both clones repeat them. A commit that builds on the winner and is concurrent with such a resolution

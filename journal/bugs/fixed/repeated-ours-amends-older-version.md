@@ -22,7 +22,7 @@ The guard accepts that, because the choice has confirmed the winning update with
 ## Cost
 
 If all updates at the newer version are reverted, the cell shows the older write that the last such resolution had kept, which can be the other clone's.
-A column that the migration derived from the cell shows that write at once, also to the winner. The winner's earliest updates at the newer version must be reverted in one command.
+A column that the migration derived from the cell showed that write at once, which [was a bug](repeated-ours-keeps-derived-column.md). The winner's earliest updates at the newer version must be reverted in one command.
 
 ## Tests
 

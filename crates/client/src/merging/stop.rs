@@ -79,6 +79,7 @@ impl Stop {
             incoming_side: self.incoming_side,
             incoming_branch: Some(&self.incoming_branch),
             pulled_position: 0,
+            allows_late_trials: true,
         }
     }
 

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use anabranch_table::{ColumnId, ForeignKeyAction, RowId, SchemaVersion, Snapshot};
 use itertools::Itertools;
 
+use super::ConflictedMerge;
 use super::choice::Choice;
 use super::restore::has_long_chain;
 use super::sides::Sides;
@@ -28,6 +29,8 @@ pub(super) struct Causes {
     pub first_position: u64,
     /// If `losing` has taken a parent from its children, the `ON DELETE` action of their foreign key.
     pub parent_action: Option<ForeignKeyAction>,
+    /// The long superseded cells of older versions that a migration reads. They lose too if that changes a row.
+    pub superseded_inputs: Vec<WriteTarget>,
 }
 
 impl Choice<'_> {
@@ -47,7 +50,7 @@ impl Choice<'_> {
     /// would follow one by one, so they lose with it. So do the cells of older versions that they
     /// continue, whose losing values would otherwise return. Increments do not hide each other.
     fn select_named_causes(&self, conflict: &Conflict, rows: &Snapshot) -> Result<Causes> {
-        let mut losing = Vec::<WriteTarget>::new();
+        let (mut losing, mut superseded_inputs) = (Vec::<WriteTarget>::new(), Vec::new());
         // The writes that precede a discarded one lose only if no other can.
         let (first_position, mut candidates) =
             (self.find_first_discarded(&conflict.causes)?, Vec::new());
@@ -62,8 +65,12 @@ impl Choice<'_> {
             let is_selected = match conflict.kind {
                 _ if !has_cells => losing.is_empty(),
                 ConflictKind::Cell if target.version < conflict.version => {
-                    !self.sides.read_target(target)?.is_sum()
-                        && !self.is_long_superseded(target, &losing)?
+                    let is_sum = self.sides.read_target(target)?.is_sum();
+                    let is_superseded = !is_sum && self.is_long_superseded(target, &losing)?;
+                    if is_superseded && self.is_migration_input(target)? {
+                        superseded_inputs.push(target.clone());
+                    }
+                    !is_sum && !is_superseded
                 }
                 kind => matches!(kind, ConflictKind::Cell | ConflictKind::Existence),
             };
@@ -74,6 +81,7 @@ impl Choice<'_> {
             targets: conflict.causes.clone(),
             first_position,
             parent_action: None,
+            superseded_inputs,
         };
         if let (ConflictKind::ForeignKey | ConflictKind::ReusedKey, [child, ..]) =
             (conflict.kind, &conflict.rows[..])
@@ -106,6 +114,19 @@ impl Choice<'_> {
         }
         for target in losing {
             if has_long_chain(self.sides, self.winner, target)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether a later migration can derive anything but the same column from the cell `older`.
+    fn is_migration_input(&self, older: &WriteTarget) -> Result<bool> {
+        let ConflictedMerge { history, merged, .. } = *self.sides.merge;
+        for version in older.version.0 + 1..=merged.get_version().0 {
+            let plan = history.get_plan(merged, SchemaVersion(version))?;
+            let flow = plan.get_data_flow();
+            if older.column.is_none_or(|column| flow.is_reading_column(older.row.table, column)) {
                 return Ok(true);
             }
         }

@@ -23,7 +23,7 @@ pub(super) struct Choice<'a> {
 }
 
 /// How one conflict is decided.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Decision {
     /// What the losing side gives up.
     pub discards: Vec<Discard>,
@@ -31,6 +31,8 @@ pub(super) struct Decision {
     pub targets: Vec<WriteTarget>,
     /// See [`Causes::parent_action`].
     pub parent_action: Option<ForeignKeyAction>,
+    /// See [`Causes::superseded_inputs`].
+    pub superseded_inputs: Vec<Discard>,
     /// Whether a late write stands, with what a migration then does to other rows.
     pub accepts_consequences: bool,
     /// Whether the cause must be sought among all writes of the losing side.
@@ -38,12 +40,12 @@ pub(super) struct Decision {
 }
 
 impl From<Causes> for Decision {
-    fn from(Causes { losing, targets, first_position, parent_action }: Causes) -> Self {
+    fn from(causes: Causes) -> Self {
+        let Causes { losing, targets, first_position, parent_action, superseded_inputs } = causes;
+        let create_discard = |target: WriteTarget| Discard { first_position, ..target.into() };
         Self {
-            discards: losing
-                .into_iter()
-                .map(|it| Discard { first_position, ..it.into() })
-                .collect(),
+            discards: losing.into_iter().map(create_discard).collect(),
+            superseded_inputs: superseded_inputs.into_iter().map(create_discard).collect(),
             targets,
             parent_action,
             ..Self::default()
@@ -116,6 +118,7 @@ impl Resolution {
             }
             decided.retain(|(_, it)| !it.discards.is_empty() || it.accepts_consequences);
             decided_count = decided.len();
+            choice.discard_visible_inputs(&mut decided)?;
             let discarded = next.apply_decisions(sides, winner, &decided)?;
             if decided
                 .iter()

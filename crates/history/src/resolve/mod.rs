@@ -90,6 +90,8 @@ pub struct ConflictedMerge<'a> {
     pub incoming_branch: Option<&'a Branch>,
     /// Without that branch, the position below which it has pulled every commit.
     pub pulled_position: u64,
+    /// Whether a choice may merge amendments of older versions to learn if it can do without them.
+    pub allows_late_trials: bool,
 }
 
 impl<'a> ConflictedMerge<'a> {
@@ -113,6 +115,7 @@ impl<'a> ConflictedMerge<'a> {
             incoming_side: Side::Ours,
             incoming_branch: None,
             pulled_position: 0,
+            allows_late_trials: true,
         }
     }
 

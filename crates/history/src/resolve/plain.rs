@@ -102,6 +102,7 @@ impl History {
             let merge = ConflictedMerge {
                 resolving_commit: commits.get(incoming_count).map(Commit::id),
                 pulled_position,
+                allows_late_trials: false,
                 ..ConflictedMerge::new(self, branch, timeline, round_request, conflicted)
             };
             let conflicts = &conflicted.conflicts;

@@ -139,6 +139,45 @@ impl Choice<'_> {
         Ok(())
     }
 
+    /// Makes the [`Decision::superseded_inputs`] of `decided` lose, unless the newest version provably has
+    /// the same rows either way.
+    pub fn discard_visible_inputs(&self, decided: &mut Vec<(&Conflict, Decision)>) -> Result<()> {
+        if decided.iter().all(|(_, it)| it.superseded_inputs.is_empty()) {
+            return Ok(());
+        }
+        let mut extended = decided.clone();
+        extended.iter_mut().for_each(|(_, it)| it.discards.append(&mut it.superseded_inputs));
+        if !self.sides.merge.allows_late_trials || !self.have_equal_outcomes(decided, &extended)? {
+            *decided = extended;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the decisions `left` and `right` leave the same rows and conflicts at the newest version.
+    fn have_equal_outcomes(
+        &self,
+        left: &[(&Conflict, Decision)],
+        right: &[(&Conflict, Decision)],
+    ) -> Result<bool> {
+        let (history, version) = (self.sides.merge.history, self.sides.merge.merged.get_version());
+        let mut outcomes = Vec::new();
+        for decided in [left, right] {
+            let mut trial = self.resolution.clone();
+            trial.apply_decisions(self.sides, self.winner, decided)?;
+            let (branch, conflicts) = match merge_trial(self.sides.merge, &trial)? {
+                MergeOutcome::Merged(merged) => (Some(merged.branch), Vec::new()),
+                MergeOutcome::Conflicted(conflicted) => (conflicted.branch, conflicted.conflicts),
+                MergeOutcome::Unchanged => (None, Vec::new()),
+            };
+            let is_complete = conflicts.iter().all(|it| it.version == version);
+            let Some(branch) = branch.filter(|_| is_complete) else { return Ok(false) };
+            let conflicts = conflicts.into_iter().map(|it| (it.kind, it.rows, it.columns));
+            outcomes.push((history.get_head(&branch)?, conflicts.collect_vec()));
+        }
+        Ok(outcomes[0].1 == outcomes[1].1
+            && outcomes[0].0.has_equal_tables(history.get_nodes(), &outcomes[1].0)?)
+    }
+
     /// Returns the written keys and cells on the paths of the rows of `conflict`.
     fn list_row_targets(&self, conflict: &Conflict, rows: &Snapshot) -> Result<Vec<WriteTarget>> {
         let columns = list_named_columns(conflict, rows)?;
@@ -246,9 +285,11 @@ impl Choice<'_> {
     /// `sought` are decided first, as far as they name their causes.
     fn run_trial(&self, mut trial: Resolution, sought: &Conflict) -> Result<Vec<Conflict>> {
         loop {
-            let Some(Conflicted { conflicts, branch: Some(branch), .. }) =
-                merge_trial(self.sides.merge, &trial)?
+            let MergeOutcome::Conflicted(conflicted) = merge_trial(self.sides.merge, &trial)?
             else {
+                return Ok(Vec::new());
+            };
+            let Conflicted { conflicts, branch: Some(branch), .. } = *conflicted else {
                 return Ok(Vec::new());
             };
             if conflicts.iter().any(|conflict| has_reached(conflict, sought)) {
@@ -295,8 +336,8 @@ fn get_difference(write: &DecodedWrite, target: &WriteTarget) -> i128 {
     cell.map_or(0, |cell| convert(&cell.after) - convert(&cell.before))
 }
 
-/// Returns the conflicts of `merge` with a further commit that holds `trial`.
-fn merge_trial(merge: &ConflictedMerge, trial: &Resolution) -> Result<Option<Conflicted>> {
+/// Repeats `merge` with a further commit that holds `trial`.
+fn merge_trial(merge: &ConflictedMerge, trial: &Resolution) -> Result<MergeOutcome> {
     let ConflictedMerge { history, branch, timeline, request, merged, .. } = *merge;
     let schemas = request.commits.iter().map(|it| (it.get_required_version(), it.chain_hash));
     let own_schema = (branch.get_version(), branch.get_chain_hash());
@@ -319,8 +360,5 @@ fn merge_trial(merge: &ConflictedMerge, trial: &Resolution) -> Result<Option<Con
         lists_all_conflicts: true,
         ..request
     };
-    Ok(match history.merge(branch, timeline, request)? {
-        MergeOutcome::Conflicted(conflicted) => Some(*conflicted),
-        MergeOutcome::Merged(_) | MergeOutcome::Unchanged => None,
-    })
+    history.merge(branch, timeline, request)
 }

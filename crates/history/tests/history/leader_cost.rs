@@ -131,6 +131,38 @@ fn dispute_that_began_before_migrations_stops_amending_the_older_versions() {
 }
 
 #[test]
+fn winner_of_long_dispute_keeps_what_migrations_derived_from_its_older_write() {
+    const COPY: &str = "ALTER TABLE issues ADD note TEXT; UPDATE issues SET note = 'n' || title";
+    const SELECTION: &str =
+        "INSERT INTO counters SELECT id, 0 FROM issues WHERE CAST(title AS INTEGER) % 2 = 0";
+    const ADDITION: &str = "ALTER TABLE issues ADD other TEXT";
+    for (clone_count, migrations) in [
+        (2, &[COPY][..]),
+        (3, &[COPY]),
+        (2, &[SELECTION]),
+        (2, &[ADDITION, COPY]),
+        (2, &[COPY, ADDITION]),
+    ] {
+        let mut remote = Database::new(SCHEMA).execute(&format_insert(1, 1));
+        let format_update = |index| format!("UPDATE issues SET title = '{index}'");
+        let mut clones = vec![remote.clone(); clone_count];
+        for index in 0..=60 {
+            if let (0, Some(migration)) =
+                (index % 6, migrations.get((index / 6usize).wrapping_sub(1)))
+            {
+                remote = remote.migrate(migration);
+            }
+            let clone = &mut clones[index % clone_count];
+            overrule_remote(&mut remote, &clone.commit(&format_update(index)));
+            if clone.branch.get_version() == remote.branch.get_version() {
+                assert_equal_rows(&remote, &clone.execute(&format_update(index)));
+            }
+            *clone = remote.clone();
+        }
+    }
+}
+
+#[test]
 fn catch_up_reads_no_history_of_rows_that_only_others_write() {
     let increment = "UPDATE counters SET hits = hits + 1; UPDATE issues SET hits = hits + 1 WHERE title <> 't1'";
     for migration in [BACKFILL, REKEY] {

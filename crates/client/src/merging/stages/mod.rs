@@ -215,6 +215,7 @@ impl StageMerger<'_> {
                 incoming_side: stage.incoming.0,
                 incoming_branch: Some(stage.incoming.1),
                 pulled_position: 0,
+                allows_late_trials: true,
             };
             check_earlier_statements(&conflicted, &[])?;
         }

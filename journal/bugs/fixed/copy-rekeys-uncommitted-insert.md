@@ -16,7 +16,7 @@ The copy had stashed the insert, with the [ID of the edits](copied-uncommitted-w
 
 If an edit drops the stashed commits, the remaining edits take their IDs. The copy's commit then repeats the original's with other writes, so the sync fails once and keeps it on a branch.
 
-Two variants stay open. If the copy only deletes the row, no edit remains to carry the ID. If another inherited write remains, the sync reports the repetition, but then delivers the row under its second key too.
+Two variants were [fixed later](copy-retracts-inherited-insert.md). If the copy only deletes the row, no edit remains to carry the ID. If another inherited write remains, the sync reports the repetition, but then delivers the row under its second key too.
 
 ## Attempts that failed
 

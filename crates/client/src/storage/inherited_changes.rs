@@ -2,7 +2,8 @@
 //!
 //! Saved edits get a random ID, which their commit lists among its `replaced_commits`. A log that has
 //! one commit with that ID then recognizes another as a repetition. That needs no detection of the copy.
-//! A copy that is detected also stashes the edits, so that its own writes form a separate commit.
+//! A copy that is detected also stashes the edits, so that its own writes form a separate commit. Those
+//! writes never retract the inherited ones, because a retraction would not reach the commit of another copy.
 
 use std::collections::HashMap;
 
@@ -14,7 +15,7 @@ use super::workspace::WorkingSet;
 use super::{CloneState, CloneStorage, Stores, Workspace};
 use crate::Result;
 use crate::commit_factory::CommitFactory;
-use crate::uncommitted::stash_edits;
+use crate::uncommitted::{count_inherited_commits, stash_as_inherited};
 
 impl WorkingSet {
     /// Gives the edited rows an ID that depends on the result of `get_seed`, unless they have one.
@@ -66,7 +67,8 @@ fn is_idempotent(schema: &Schema, changeset: &Changeset) -> bool {
     })
 }
 
-/// Returns `state`, which may be that of a copy, with its edited rows stashed if they could apply twice.
+/// Returns `state`, which may be that of a copy, with its uncommitted changes stashed and marked as inherited.
+/// Edited rows that cannot apply twice stay as they are, unless they follow unmarked stashed commits.
 pub(super) fn stash_inherited_edits(
     storage: &CloneStorage,
     stores: &Stores,
@@ -76,11 +78,13 @@ pub(super) fn stash_inherited_edits(
         return Ok(state.clone());
     }
     let mut workspace = Workspace::load(stores.clone(), state.clone())?;
-    if !workspace.get_working_set().tables.is_empty() {
+    let commits = workspace.get_working_set().get_stashed_commits();
+    let has_unmarked_commits = count_inherited_commits(commits) < commits.len();
+    if has_unmarked_commits || !workspace.get_working_set().tables.is_empty() {
         let mut stashed = workspace.clone();
-        stash_edits(&CommitFactory::new(storage.get_options()), &mut stashed)?;
+        stash_as_inherited(&CommitFactory::new(storage.get_options()), &mut stashed)?;
         let commit = stashed.get_working_set().get_stashed_commits().last();
-        if commit.is_some_and(|it| !it.replaced_commits.is_empty()) {
+        if has_unmarked_commits || commit.is_some_and(|it| !it.replaced_commits.is_empty()) {
             workspace = stashed;
         } else {
             // A new ID keeps the later writes of two copies from counting as repetitions.

@@ -12,6 +12,7 @@ use anabranch_mirror::MissingHistory;
 use anabranch_table::{ColumnId, RowChange, RowId, SchemaVersion, Snapshot};
 use itertools::{Itertools, izip};
 
+use super::count_inherited_commits;
 use crate::Result;
 use crate::commit::merge_commits;
 use crate::commit_factory::CommitFactory;
@@ -36,9 +37,17 @@ pub(crate) fn cancel_undone_writes(
 ) -> Result<()> {
     let Some(stashed) = &workspace.get_working_set().stashed else { return Ok(()) };
     let (history, edited) = (workspace.get_history(), workspace.get_snapshot()?);
+    let inherited = &stashed.commits[..count_inherited_commits(&stashed.commits)];
     let mut retractions = Retractions::new();
     for (row, change) in list_undone_changes(workspace, previous, &edited)? {
-        add_retractions(workspace, workspace.get_version(), &row, &change, &mut retractions)?;
+        let mut found = Retractions::new();
+        add_retractions(workspace, workspace.get_version(), &row, &change, &mut found)?;
+        // Another copy of the clone may commit an inherited write, so the edit must be a write of its own.
+        if !found.keys().any(|(_, id)| inherited.iter().any(|commit| commit.id() == *id)) {
+            for (commit, writes) in found {
+                retractions.entry(commit).or_default().extend(writes);
+            }
+        }
     }
     if retractions.is_empty() || splits_operation(workspace, &retractions)? {
         return Ok(());
@@ -61,15 +70,17 @@ pub(crate) fn cancel_undone_writes(
     };
     let (before, after) = (history.get_head(&stashed.branch)?, history.get_head(&branch)?);
     if contains_changes(history, &edited, &before, &after)? {
-        let originals = stashed.commits.iter().flat_map(|it| &it.replaced_commits);
+        let is_retracted =
+            |it: &&Commit| commits[0].amendments.iter().any(|other| other.target == it.id());
+        let originals =
+            stashed.commits.iter().filter(is_retracted).flat_map(|it| &it.replaced_commits);
         let edits_ids = originals.filter(|it| it.is_uncommitted()).copied().collect_vec();
         let [commit] = commits;
         workspace.stash_commit(commit, branch);
         drop_retracted_commits(workspace)?;
-        // The remaining edits can have the same row under another key, and a copy can commit the dropped ones.
-        if workspace.get_working_set().stashed.is_none() {
-            workspace.edit_working_set().replaced_commits.extend(edits_ids);
-        }
+        // The remaining edits can have the same row under another key, and a copy can commit the retracted ones.
+        let ids = &mut workspace.edit_working_set().replaced_commits;
+        *ids = ids.iter().copied().chain(edits_ids).unique_by(|it| it.id).collect();
         workspace.set_synced_rows(&edited)?;
     }
     Ok(())

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A copy's delete of an inherited uncommitted insert is delivered or reported, if the original has committed that insert.
-# Cause: client/src/uncommitted/cancellation.rs retracts and drops the stashed insert, so no commit remains that names its ID.
 # CONTROL=1 commits the insert in the copy first.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT)" "INSERT INTO users VALUES (1, 'Ann')" a

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # An uncommitted insert of a copied clone applies once, also if the copy changes its key and keeps another inherited insert.
-# Cause: the key change becomes a retraction and an insert (client/src/uncommitted/cancellation.rs). The sync reports the repetition once
-# and leaves out the retracted commit, but then delivers the insert.
 # CONTROL=1 commits the inserts in the copy first.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT)" "INSERT INTO users VALUES (1, 'Ann')" a

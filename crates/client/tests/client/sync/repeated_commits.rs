@@ -238,6 +238,35 @@ fn copied_uncommitted_changes_apply_once_if_the_original_has_added_other_rows() 
     assert_eq!(copy.query(TOTALS), "1|2|new");
 }
 
+#[test]
+fn copy_deletes_and_rekeys_inherited_inserts_in_either_order_of_the_pushes() {
+    const INSERTS: &str = "INSERT INTO issues (id) VALUES ('b'), ('c')";
+    for (sql, expected) in [
+        ("DELETE FROM issues WHERE id > 'a'", "a"),
+        ("DELETE FROM issues WHERE id = 'b'", "a, c"),
+        ("UPDATE issues SET id = 'd' WHERE id = 'b'", "a, c, d"),
+    ] {
+        for (first, is_stashed) in [(0, false), (1, false), (0, true), (1, true)] {
+            let (remote, [original, mut copy]) = copy_uncommitted_changes(INSERTS);
+            if is_stashed {
+                // The second copy inherits a commit that the first one has stashed.
+                copy.run_sql("UPDATE issues SET title = 'new' WHERE id = 'a'");
+                copy_directory(copy.get_directory(), &remote.get_path("second"));
+                copy = remote.open_clone("second", remote.get_options());
+            }
+            copy.run_sql(sql);
+            let clones = [&original, &copy];
+            for clone in [clones[first], clones[1 - first]] {
+                clone.commit("edits").unwrap().unwrap();
+                clone.sync();
+            }
+            assert_converged(&remote, &clones);
+            let context = format!("{sql}, {first}, {is_stashed}");
+            assert_eq!(copy.query("SELECT id FROM issues ORDER BY id"), expected, "{context}");
+        }
+    }
+}
+
 const USERS_MIGRATIONS: [&str; 2] = [
     "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT UNIQUE, role TEXT, level INTEGER MERGE MAX);
      CREATE TABLE grants (name TEXT PRIMARY KEY, user_id INTEGER REFERENCES users);

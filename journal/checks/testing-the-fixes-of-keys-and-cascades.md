@@ -28,7 +28,7 @@ A model that had written none of them tried a release build of `86ec45c4` for ab
 | `merge/difference_of_counts_stops_equal_seeds` | 3, new | [Fixed](../bugs/fixed/difference-of-counts-stops-seeds.md) |
 | `sql/key_from_query_before_table_rebuild_loses_insert`, `sql/key_from_query_on_full_disk_loses_insert` | 2, missed by the fix | [Open](../bugs/open/numbering-record-is-missing.md) |
 | `migration/edits_before_cascade_become_undeliverable` | 3, new | [Open](../bugs/open/stashed-edits-stay-at-retired-version.md) |
-| `migration/parent_of_kept_branch_doubles_replayed_increment` | 3, older | [Open](../bugs/open/kept-branch-doubles-replayed-commits.md) |
+| `migration/parent_of_kept_branch_doubles_replayed_increment` | 3, older | [Fixed](../bugs/fixed/kept-branch-doubles-replayed-commits.md) |
 
 The written histories gave all finds but the last. The reverts, `theirs`, the retirement fixes and the renumbered merge gave none. Two aborts succeeded where direct publication conflicts, both with the meant rows.
 

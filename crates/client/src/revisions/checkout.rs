@@ -21,6 +21,7 @@ use super::entries::{EntryReader, read_held_entries};
 use super::selection::{Selection, select_ancestors, select_earlier_commits, select_state};
 use super::state_id::StateId;
 use super::unknown_tables::{graft_irreproducible_commits, list_unknown_tables};
+use super::unretracted_originals::UnretractedOriginals;
 use super::{ReadView, record_pushed_commits};
 use crate::commit::run_merge;
 use crate::commit_factory::CommitFactory;
@@ -161,7 +162,14 @@ impl<'a> RevisionReader<'a> {
         if skipped_count == 0 {
             return Ok(checkout);
         }
-        let found = self.find_recent_commit(checkout, skipped_count - 1, revision)?;
+        let mut originals = UnretractedOriginals::default();
+        let skip_commit = |commit: &Commit| originals.skip_commit(commit);
+        let found = self.find_recent_commit(checkout, skipped_count - 1, revision, skip_commit)?;
+        if originals.have_copy_before(&found)? {
+            // The log up to that commit has a write twice, which the author of the preceding commit had once.
+            let found = self.find_recent_commit(found.source, skipped_count, revision, |_| {})?;
+            return self.check_out_commit(found);
+        }
         let FoundCommit { source, entry, offset, older_entries } = found;
         let selection = select_earlier_commits(&source.branch, entry, offset, older_entries)?;
         self.build_selection(&source, selection)
@@ -258,7 +266,7 @@ impl<'a> RevisionReader<'a> {
             }
             None => self.check_out(name)?,
         };
-        let found = self.find_recent_commit(checkout, skipped_count, revision)?;
+        let found = self.find_recent_commit(checkout, skipped_count, revision, |_| {})?;
         let id = match skipped_count {
             0 => found.compute_source_id(self.workspace.stores.get_nodes())?,
             _ => found.get_commit().id(),
@@ -364,15 +372,18 @@ impl<'a> RevisionReader<'a> {
         Ok(Some(Checkout { branch, state: BranchState { pins: state.pins, ..published } }))
     }
 
-    /// Returns the commit that has `skipped_count` users' commits after it in the log of `source`.
+    /// Returns the commit that has `skipped_count` users' commits after it in the log of `source`. Calls
+    /// `visit` with each commit from the newest one down to that one.
     fn find_recent_commit(
         &self,
         source: Checkout,
         skipped_count: u64,
         revision: &str,
+        mut visit: impl FnMut(&Commit),
     ) -> Result<FoundCommit> {
         let mut remaining_count = skipped_count;
         let is_selected = |commit: &Commit| {
+            visit(commit);
             let is_last = remaining_count == 0;
             remaining_count = remaining_count.saturating_sub(u64::from(commit.is_visible()));
             commit.is_visible() && is_last

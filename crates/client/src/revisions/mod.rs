@@ -22,6 +22,7 @@ mod selection;
 mod shared_commits;
 mod state_id;
 mod unknown_tables;
+mod unretracted_originals;
 
 use anabranch_base::ErrorCode;
 

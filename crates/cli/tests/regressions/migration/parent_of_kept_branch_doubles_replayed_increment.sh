@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # No revision of the branch that an abort keeps has a replayed increment twice. Such a revision may be refused.
-# Cause: that branch has the originals and their copies, and only its last commit retracts the originals.
 # CONTROL=1 uses the tip of the branch.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE totals (id INTEGER PRIMARY KEY, value INTEGER NOT NULL MERGE SUM)" "INSERT INTO totals VALUES (1, 0)" a

@@ -165,10 +165,7 @@ impl BulkPriority {
             if is_window_in_demand(file, range.start) {
                 return self.load_range(file, range);
             }
-            self.run_transfer(Direction::Read, (range.end - range.start) as usize, || {
-                platform::start_read(file, &range);
-                let _ = file.read_at(&mut [0], range.start);
-            });
+            self.fill_cache(file, range.clone(), range);
         }
     }
 
@@ -179,16 +176,41 @@ impl BulkPriority {
             let part = range.start.max(window.start)..range.end.min(window.end);
             match is_cached(file, &part) {
                 Some(true) => {}
-                Some(false) => {
-                    self.run_transfer(Direction::Read, READ_WINDOW_SIZE as usize, || {
-                        platform::start_read(file, &window);
-                        let _ = file.read_at(&mut [0], part.start);
-                    })
-                }
+                Some(false) => drop(self.fill_cache(file, part, window)),
                 // Waiting for a permit would also delay every read of cached data.
                 None => platform::start_read(file, &window),
             }
         }
+    }
+
+    /// Loads `range` into the page cache unless its `part` is there, and returns the bytes that this has read.
+    ///
+    /// The threads of a merge miss the same window at the same time. The rate therefore delays a thread only
+    /// after its read has started, so that the others find the window and do not pay for it again.
+    fn fill_cache(self, file: &File, part: Range<u64>, range: Range<u64>) -> usize {
+        // The pages beyond the end of the file are never cached.
+        let file_length = file.metadata().map_or(u64::MAX, |metadata| metadata.len());
+        if part.start >= file_length {
+            return 0;
+        }
+        let [part, range] = [part, range].map(|it| it.start..it.end.min(file_length));
+        let length = (range.end - range.start) as usize;
+        let permit = QUEUE.acquire_permit(length, self.get_max_bytes_in_flight());
+        let start = Instant::now();
+        if is_cached(file, &part) == Some(true) {
+            return 0;
+        }
+        platform::start_read(file, &range);
+        let _ = file.read_at(&mut [0], part.start);
+        drop(permit);
+        if self != Self::Normal {
+            let (mut rate, end) = (RATES[Direction::Read as usize].lock(), Instant::now());
+            rate.record_transfer(length, start, end);
+            let delay = rate.reserve_transfer(length, end);
+            drop(rate);
+            std::thread::sleep(delay);
+        }
+        length
     }
 }
 
@@ -391,6 +413,20 @@ mod tests {
             .run_thread(|| BulkPriority::Normal.run_thread(BulkPriority::get_current));
         assert_eq!(priority, Some(BulkPriority::Low));
         assert_eq!(platform::read_priority(), caller_priority);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn only_the_first_miss_of_a_window_counts_as_a_transfer() {
+        const LENGTH: u64 = 8 << 10;
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(&[1; LENGTH as usize], 0).and_then(|()| file.sync_data()).unwrap();
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        // A file in memory is never evicted, and an old kernel does not tell.
+        let Some(was_cached) = is_cached(&file, &(0..LENGTH)) else { return };
+        let fill = |part| BulkPriority::Low.fill_cache(&file, part, 0..READ_WINDOW_SIZE) as u64;
+        let lengths = [0..LENGTH, 0..LENGTH, 0..2 * LENGTH, LENGTH..2 * LENGTH].map(fill);
+        assert_eq!(lengths, [if was_cached { 0 } else { LENGTH }, 0, 0, 0]);
     }
 
     #[test]

@@ -45,8 +45,8 @@ use crate::upgrade::{RunRefresher, UpgradeCoordinator};
 
 const MAX_MERGE_THREAD_COUNT: usize = 8;
 const MAX_TRACE_COUNT: usize = 16;
-/// It is small, so that checkpoints leave processors and the disk to pushes.
-const CHECKPOINT_THREAD_COUNT: usize = 2;
+/// A checkpoint of up to this many times `checkpoint_mib` leaves a part of the disk to pushes.
+const MAX_PACED_BACKLOG: u64 = 2;
 
 /// The components that several others share.
 pub(crate) struct Components {
@@ -115,13 +115,16 @@ impl Components {
         };
         let checkpointer = Checkpointer {
             last_objects: Default::default(),
+            #[cfg(feature = "testing")]
+            gate: Arc::default(),
+            last_start_time: std::time::Instant::now().into(),
             cluster: cluster.clone(),
             storage: storage.clone(),
             states: states.clone(),
             builds: builds.clone(),
             metrics: metrics.clone(),
             stop_signal: stop_signal.clone(),
-            threads: create_pool("checkpoint", CHECKPOINT_THREAD_COUNT)?,
+            max_paced_bytes: (limits.checkpoint_mib << 20).saturating_mul(MAX_PACED_BACKLOG),
             initial_token_hash,
         };
         let disk_monitor = DiskMonitor {

@@ -10,7 +10,7 @@ use anabranch_protocol::{
 use anabranch_transport::TransportError;
 use futures_util::FutureExt;
 use tempfile::TempDir;
-use tokio::sync::{Mutex, OwnedMutexGuard, OwnedRwLockReadGuard};
+use tokio::sync::{OwnedMutexGuard, OwnedRwLockReadGuard};
 
 use crate::cluster::ports::Reservation;
 use crate::cluster::{ClusterReport, InitOptions, initialize_cluster};
@@ -118,11 +118,7 @@ impl TestCluster {
 
     /// Keeps the node with `index` from writing checkpoints until the result is dropped.
     pub fn block_checkpoints(&self, index: usize) -> OwnedMutexGuard<()> {
-        let gate = Arc::new(Mutex::new(()));
-        let guard = Arc::clone(&gate).blocking_lock_owned();
-        let threads = &self.get_node(index).components.checkpointer.threads;
-        threads.spawn_broadcast(move |_| drop(gate.blocking_lock()));
-        guard
+        Arc::clone(&self.get_node(index).components.checkpointer.gate).blocking_lock_owned()
     }
 
     /// Keeps the node with `index` from holding back the pushes to `path` until the result is dropped.

@@ -32,8 +32,8 @@ pub use disk::{
 pub use error::{IoResultExt, StoreError};
 pub use file_system::{
     BulkPriority, File, FileIdentity, FileMetadata, FileSystem, LockMode, Mapping, OpenMode,
-    OsFileSystem, PAGE_SIZE, Permissions, SimulatedFileSystem, get_aligned_pages, open_with_owner,
-    read_without_blocking,
+    OsFileSystem, PAGE_SIZE, Permissions, SimulatedFileSystem, enable_paced_writeback,
+    get_aligned_pages, open_with_owner, read_without_blocking,
 };
 pub use inline::{InlineBuffers, InlineStore, RetainedBuffers};
 pub use layered::LayeredStore;

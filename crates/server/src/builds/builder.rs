@@ -40,6 +40,8 @@ const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The time after which a followed run is written again, which releases its memory.
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
+/// The time over which that write is spread. The run does not follow the head meanwhile.
+const SAVE_SPREAD_TIME: Duration = Duration::from_secs(2);
 /// The most propagations that may shrink the lag before the run is first reported.
 const MAX_CATCH_UP_COUNT: usize = 8;
 /// A run on fewer input rows, or a propagation with less work, does not wait in the queue.
@@ -401,7 +403,8 @@ impl Builder {
             self.save_milestone(&milestone)?;
             self.wait_until_admitted()?;
         }
-        let input = self.storage.get_nodes().put_object(&self.get_head()?, &[])?;
+        let head = self.get_head()?;
+        let input = self.run_write(|storage| Ok(storage.get_nodes().put_object(&head, &[])?))?;
         self.save_milestone_with_roots(&milestone, &[input])?;
         self.run_job(|bulk, _| {
             propagate_to(&bulk, &run.to_stored(), &bulk.nodes().get_object(&input)?)
@@ -438,6 +441,13 @@ impl Builder {
         }
     }
 
+    /// Calls `write`, which persists trees. It is paced unless the node waits for this build.
+    fn run_write<T: Send>(&self, write: impl FnOnce(&Storage) -> Result<T> + Send) -> Result<T> {
+        let spread_time = if self.is_switched() { Duration::ZERO } else { SAVE_SPREAD_TIME };
+        let storage = &*self.storage;
+        storage.background_writer.run_write(spread_time, || write(storage))
+    }
+
     fn save_milestone(&mut self, milestone: &Milestone) -> Result<()> {
         self.save_milestone_with_roots(milestone, &[])
     }
@@ -449,8 +459,11 @@ impl Builder {
         roots: &[ChunkHash],
     ) -> Result<()> {
         let (storage, directory) = (&self.storage, &self.build.directory);
-        let references = [storage.get_nodes().put_object(milestone, roots)?];
-        storage.get_disk().sync()?;
+        let references = self.run_write(|storage| {
+            let references = [storage.get_nodes().put_object(milestone, roots)?];
+            storage.get_disk().sync()?;
+            Ok(references)
+        })?;
         let (file_system, path) = (Arc::new(OsFileSystem), directory.join(STATE_FILE_NAME));
         let existing = StateFile::open(file_system.clone(), &path).ok();
         let file = match existing.filter(|file| file.read().is_ok()) {

@@ -1,7 +1,7 @@
 //! Writes the applied state to the store, and loads it again.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_base::Record;
 use anabranch_consensus::{ApplicationError, CheckpointWriter};
@@ -9,7 +9,6 @@ use anabranch_protocol::TokenHash;
 use anabranch_store::{ChunkHash, WriteGuard};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rayon::ThreadPool;
 
 use super::startup::repair_lost_files;
 use crate::builds::Builds;
@@ -27,7 +26,12 @@ pub(crate) struct Checkpointer {
     pub states: Arc<StateStore>,
     pub builds: Arc<Builds>,
     pub metrics: Arc<Metrics>,
-    pub threads: ThreadPool,
+    /// A larger checkpoint is overdue, and takes the whole disk.
+    pub max_paced_bytes: u64,
+    pub last_start_time: Mutex<Instant>,
+    /// No checkpoint starts while it is locked.
+    #[cfg(feature = "testing")]
+    pub gate: Arc<tokio::sync::Mutex<()>>,
     pub initial_token_hash: TokenHash,
     pub stop_signal: StopSignal,
     /// The root of the last checkpoint that this process has written, and the objects of its logs.
@@ -44,19 +48,28 @@ impl Checkpointer {
     }
 
     fn write_checkpoint(&self, state: &State, _guard: WriteGuard) -> Result<Bytes> {
+        #[cfg(feature = "testing")]
+        drop(self.gate.blocking_lock());
         let start_time = Instant::now();
         // Only `checkpoint_root` keeps those objects from being collected.
         let retained_root = *self.storage.checkpoint_root.lock();
         let last = self.last_objects.lock().take().filter(|(root, _)| Some(*root) == retained_root);
         let mut flushed =
             FlushedIndexes::from_previous_objects(last.map(|it| it.1).unwrap_or_default());
-        let persist = || state.persist(self.storage.get_nodes(), &mut flushed);
-        let manifest = self.threads.install(persist)?;
-        // No checkpoint names the leader's staged runs, but their memory grows with every push too.
-        for run in self.states.list_live_states().1 {
-            self.threads.install(|| self.storage.persist_trees(&run))?;
-        }
-        self.storage.sync_chunks()?;
+        // Half of the interval leaves the other half for the rest, before the next checkpoint is due.
+        let previous_start_time = std::mem::replace(&mut *self.last_start_time.lock(), start_time);
+        let spread_time = match state.get_unpersisted_bytes() <= self.max_paced_bytes {
+            true => (start_time - previous_start_time) / 2,
+            false => Duration::ZERO,
+        };
+        let manifest = self.storage.background_writer.run_write(spread_time, || -> Result<_> {
+            let manifest = state.persist(self.storage.get_nodes(), &mut flushed)?;
+            // No checkpoint names the leader's staged runs, but their memory grows with every push too.
+            for run in self.states.list_live_states().1 {
+                self.storage.persist_trees(&run)?;
+            }
+            self.storage.sync_chunks().map(|()| manifest)
+        })?;
         self.states.amend_states(&|state| state.adopt_flushed(self.storage.get_nodes(), &flushed));
         if self.states.get_successor(state).is_ok() {
             *self.storage.checkpoint_root.lock() = Some(manifest.root);

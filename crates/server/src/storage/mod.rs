@@ -9,6 +9,7 @@ pub(crate) mod cold_disk;
 mod damage;
 mod leases;
 mod lost_files;
+mod paced_writes;
 mod repair;
 mod scrub;
 mod store;

@@ -16,6 +16,7 @@ use anabranch_tree::{BulkContext, LayeredTree, NodeStore, VisitTrees, persist_tr
 use parking_lot::Mutex;
 
 use super::leases::{LeasePurpose, Leases};
+use super::paced_writes::BackgroundWriter;
 use super::repair::{Repairer, RepairingStore};
 use super::view::SharedView;
 use crate::config::Config;
@@ -38,6 +39,7 @@ pub(crate) struct Storage {
     pub unrepaired_history: History,
     pub repairer: Arc<Repairer>,
     pub leases: Leases,
+    pub background_writer: BackgroundWriter,
     pub roots: RootRegistry,
     /// The root of the newest checkpoint.
     pub checkpoint_root: Mutex<Option<ChunkHash>>,
@@ -80,6 +82,7 @@ impl Storage {
             history,
             repairer,
             leases,
+            background_writer: BackgroundWriter::default(),
             checkpoint_root,
             file_repair_mutex: Mutex::default(),
         })

@@ -22,7 +22,7 @@ pub use mapping::Mapping;
 pub(crate) use nonblocking::is_nonblocking;
 pub use nonblocking::read_without_blocking;
 pub use os::OsFileSystem;
-pub use pacing::BulkPriority;
+pub use pacing::{BulkPriority, enable_paced_writeback};
 use serde::{Deserialize, Serialize};
 pub(crate) use sharing::SharingFileSystem;
 pub use sharing::open_with_owner;

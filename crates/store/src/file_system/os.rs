@@ -221,9 +221,7 @@ impl File for OsFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        if let Some(priority) = BulkPriority::get_throttled() {
-            priority.write_dirty_pages(&self.file, 0..self.file.metadata()?.len());
-        }
+        super::pacing::prepare_sync(&self.file);
         record_wait(WaitCause::DiskSync, || self.file.sync_data())
     }
 
@@ -260,7 +258,7 @@ impl File for OsFile {
     }
 
     fn start_writeback(&self, range: Range<u64>) {
-        super::pacing::start_write(&self.file, &range);
+        super::pacing::start_writeback(&self.file, range);
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

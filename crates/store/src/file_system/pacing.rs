@@ -11,11 +11,11 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-pub(super) use self::platform::{start_read, start_write};
+pub(super) use self::platform::start_read;
 use super::rate_control::{MIN_REQUEST_BYTES, RateControl};
 
 /// A read that misses the page cache loads the aligned windows of this size that it touches. This
@@ -30,6 +30,14 @@ const MIN_DEMANDED_PAGE_COUNT: u64 = 8;
 /// transfer of this fraction of the bytes.
 const FREEING_COST_DIVISOR: u64 = 8;
 
+/// A sync of at most this many dirty pages is not paced, because its caller may hold a lock.
+const MAX_UNPACED_PAGE_COUNT: u64 = 16;
+/// The rate of a thread after [`enable_paced_writeback`].
+const WRITEBACK_BYTES_PER_SECOND: f64 = (24 << 20) as f64;
+const WRITEBACK_POLL_INTERVAL: Duration = Duration::from_micros(250);
+/// Other writers of the same pages could otherwise prolong the wait without end.
+const WRITEBACK_TIMEOUT: Duration = Duration::from_secs(1);
+
 static QUEUE: AdmissionQueue = AdmissionQueue::new();
 
 /// Indexed by [`Direction`], because a disk may have separate quotas.
@@ -37,6 +45,8 @@ static RATES: LazyLock<[Mutex<RateControl>; 2]> =
     LazyLock::new(|| [(); 2].map(|()| Mutex::new(RateControl::new(Instant::now()))));
 
 thread_local!(static READS_RANDOMLY: Cell<bool> = const { Cell::new(false) });
+
+thread_local!(static WRITEBACK_DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) });
 
 #[derive(Clone, Copy)]
 pub(super) enum Direction {
@@ -112,9 +122,21 @@ impl BulkPriority {
         if self == Self::Normal {
             return self.run_admitted(length, transfer);
         }
+        self.run_rate_limited(direction, length, Duration::ZERO..Duration::MAX, transfer)
+    }
+
+    /// Like [`Self::run_transfer`], but the wait for the rate is within `delays`. Later transfers make up for
+    /// a shortened one.
+    fn run_rate_limited<T>(
+        self,
+        direction: Direction,
+        length: usize,
+        delays: Range<Duration>,
+        transfer: impl FnOnce() -> T,
+    ) -> T {
         let rate = &RATES[direction as usize];
         let delay = rate.lock().reserve_transfer(length, Instant::now());
-        std::thread::sleep(delay);
+        std::thread::sleep(delay.clamp(delays.start, delays.end));
         self.run_admitted(length, || {
             let (start, result) = (Instant::now(), transfer());
             rate.lock().record_transfer(length, start, Instant::now());
@@ -125,27 +147,6 @@ impl BulkPriority {
     fn run_admitted<T>(self, length: usize, run: impl FnOnce() -> T) -> T {
         let _permit = QUEUE.acquire_permit(length, self.get_max_bytes_in_flight());
         run()
-    }
-
-    /// Returns the priority of the calling thread if the rate of its writes is limited.
-    pub(super) fn get_throttled() -> Option<Self> {
-        let is_limited = || RATES[Direction::Write as usize].lock().is_limited();
-        Self::get_current().filter(|&priority| priority != Self::Normal && is_limited())
-    }
-
-    /// Sends the dirty pages of `range` to the disk in paced parts. A sync would send them in one burst.
-    pub(super) fn write_dirty_pages(self, file: &File, range: Range<u64>) {
-        let Some(counts) = platform::count_pages(file, &range) else { return };
-        // Scattered pages take a request each.
-        let length = range.end - range.start;
-        let cost = length.min(counts.dirty_count * MIN_REQUEST_BYTES as u64) as usize;
-        if cost > self.get_max_transfer_length() {
-            let middle = range.start + (length / 2).next_multiple_of(READ_WINDOW_SIZE);
-            self.write_dirty_pages(file, range.start..middle);
-            self.write_dirty_pages(file, middle..range.end);
-        } else if cost > 0 {
-            self.run_transfer(Direction::Write, cost, || platform::start_write(file, &range));
-        }
     }
 
     /// Calls `free`, which frees the bytes that `get_length` returns. A bulk thread paces it.
@@ -214,12 +215,86 @@ impl BulkPriority {
     }
 }
 
+/// Spreads the large buffered writes and the syncs of the calling thread over time, for the rest of its life.
+///
+/// Until `deadline` they have a low fixed rate, and afterwards at least that rate. They count toward the
+/// limit of the bulk threads, which yield to them. The thread's priority and its reads do not change.
+pub fn enable_paced_writeback(deadline: Instant) {
+    WRITEBACK_DEADLINE.set(Some(deadline));
+}
+
+/// Starts to write `range` to the disk. After [`enable_paced_writeback`] it also waits for that.
+pub(super) fn start_writeback(file: &File, range: Range<u64>) {
+    if WRITEBACK_DEADLINE.get().is_none() || !write_dirty_pages(file, range.clone()) {
+        platform::start_write(file, &range);
+    }
+}
+
+/// On a background thread, writes the dirty pages of `file`, which a sync would send in one burst.
+pub(super) fn prepare_sync(file: &File) {
+    let is_background = BulkPriority::get_current().is_some_and(|it| it != BulkPriority::Normal);
+    if (is_background || WRITEBACK_DEADLINE.get().is_some())
+        && let Ok(range) = file.metadata().map(|metadata| 0..metadata.len())
+        && platform::count_pages(file, &range)
+            .is_some_and(|counts| counts.dirty_count > MAX_UNPACED_PAGE_COUNT)
+    {
+        write_dirty_pages(file, range);
+    }
+}
+
+/// Sends the dirty pages of `range` to the disk in paced parts. Returns false if the kernel does not tell
+/// which pages are dirty.
+fn write_dirty_pages(file: &File, range: Range<u64>) -> bool {
+    let Some(counts) = platform::count_pages(file, &range) else { return false };
+    // Scattered pages take a request each.
+    let length = range.end - range.start;
+    let cost = length.min(counts.dirty_count * MIN_REQUEST_BYTES as u64) as usize;
+    if cost > BulkPriority::Low.get_max_transfer_length() {
+        let middle = range.start + (length / 2).next_multiple_of(READ_WINDOW_SIZE);
+        write_dirty_pages(file, range.start..middle);
+        write_dirty_pages(file, middle..range.end);
+    } else if cost > 0 {
+        let delays = compute_writeback_delays(cost, WRITEBACK_DEADLINE.get(), Instant::now());
+        BulkPriority::Low.run_rate_limited(Direction::Write, cost, delays, || {
+            platform::start_write(file, &range);
+            wait_for_writeback(file, &range);
+        });
+    }
+    true
+}
+
+/// Returns the least and the greatest wait at `time` before a thread with `deadline` writes `length` bytes.
+fn compute_writeback_delays(
+    length: usize,
+    deadline: Option<Instant>,
+    time: Instant,
+) -> Range<Duration> {
+    let delay = Duration::from_secs_f64(length as f64 / WRITEBACK_BYTES_PER_SECOND);
+    match deadline {
+        Some(deadline) if time < deadline => delay..delay,
+        Some(_) => Duration::ZERO..delay,
+        None => Duration::ZERO..Duration::MAX,
+    }
+}
+
+/// It polls, because a wait in the kernel would take the report of a failed write from the next sync.
+fn wait_for_writeback(file: &File, range: &Range<u64>) {
+    let start_time = Instant::now();
+    while platform::count_pages(file, range).is_some_and(|counts| counts.writeback_count > 0)
+        && start_time.elapsed() < WRITEBACK_TIMEOUT
+    {
+        std::thread::sleep(WRITEBACK_POLL_INTERVAL);
+    }
+}
+
 /// The pages of a range of a file.
 struct PageCounts {
     total_count: u64,
     /// Those that are cached or being read.
     cached_count: u64,
     dirty_count: u64,
+    /// Those that are being written.
+    writeback_count: u64,
 }
 
 /// Returns whether all of `range` is cached or being read, or `None` if the kernel does not tell.
@@ -339,8 +414,9 @@ mod platform {
             (status, libc::sysconf(libc::_SC_PAGESIZE) as u64)
         };
         let total_count = range.end.div_ceil(page_size) - range.start / page_size;
-        let [cached_count, dirty_count, ..] = counts;
-        (status == 0).then_some(PageCounts { total_count, cached_count, dirty_count })
+        let [cached_count, dirty_count, writeback_count, ..] = counts;
+        let counts = PageCounts { total_count, cached_count, dirty_count, writeback_count };
+        (status == 0).then_some(counts)
     }
 
     /// It does not wait, because that would take the report of a failed write from the next sync.
@@ -427,6 +503,29 @@ mod tests {
         let fill = |part| BulkPriority::Low.fill_cache(&file, part, 0..READ_WINDOW_SIZE) as u64;
         let lengths = [0..LENGTH, 0..LENGTH, 0..2 * LENGTH, LENGTH..2 * LENGTH].map(fill);
         assert_eq!(lengths, [if was_cached { 0 } else { LENGTH }, 0, 0, 0]);
+    }
+
+    #[test]
+    fn paced_writeback_has_a_fixed_rate_until_its_deadline_and_no_lower_one_afterwards() {
+        let (time, second) = (Instant::now(), Duration::from_secs(1));
+        let length = WRITEBACK_BYTES_PER_SECOND as usize;
+        let delays = [Some(time + second), Some(time), None]
+            .map(|deadline| compute_writeback_delays(length, deadline, time));
+        assert_eq!(delays, [second..second, Duration::ZERO..second, Duration::ZERO..Duration::MAX]);
+    }
+
+    #[test]
+    fn paced_writeback_leaves_no_page_for_the_sync() {
+        const LENGTH: u64 = 3 << 20;
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(&vec![1; LENGTH as usize], 0).unwrap();
+        let write = || {
+            enable_paced_writeback(Instant::now());
+            start_writeback(&file, 0..LENGTH / 2);
+            prepare_sync(&file);
+        };
+        std::thread::scope(|scope| scope.spawn(write).join()).unwrap();
+        assert_eq!(platform::count_pages(&file, &(0..LENGTH)).map_or(0, |it| it.dirty_count), 0);
     }
 
     #[test]

@@ -32,6 +32,8 @@ const MIN_BYTES_PER_SECOND: f64 = (24 << 20) as f64;
 pub(super) const MIN_REQUEST_BYTES: usize = 48 << 10;
 /// A transfer may make up for this much unused time, because a sleep always ends late.
 const MAX_CREDIT: Duration = Duration::from_millis(5);
+/// No transfer waits longer than this, although earlier ones have not waited for their turn.
+const MAX_DEBT: Duration = Duration::from_secs(2);
 
 /// The limit of a process's background transfers in one direction.
 pub(super) struct RateControl {
@@ -86,14 +88,11 @@ impl RateControl {
         }
     }
 
-    pub fn is_limited(&self) -> bool {
-        self.limit.is_some()
-    }
-
     /// Returns how long a transfer of `length` bytes that is ready at `time` has to wait.
     pub fn reserve_transfer(&mut self, length: usize, time: Instant) -> Duration {
         let Some(limit) = self.limit else { return Duration::ZERO };
-        let start = self.next_start.max(time.checked_sub(MAX_CREDIT).unwrap_or(time));
+        let earliest_start = time.checked_sub(MAX_CREDIT).unwrap_or(time);
+        let start = self.next_start.clamp(earliest_start, time + MAX_DEBT);
         self.next_start = start + Duration::from_secs_f64(get_cost(length) as f64 / limit);
         self.window.has_reached_limit |= start > time;
         start.saturating_duration_since(time)

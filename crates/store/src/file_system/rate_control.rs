@@ -17,8 +17,10 @@ const MIN_STALLED_FRACTION: f64 = 0.1;
 const RATE_SHARE: f64 = 0.8;
 /// While it probes for a higher rate, the limit grows by this factor in each window that has reached it.
 const GROWTH_FACTOR: f64 = 1.2;
-/// The time until the next probe doubles whenever a probe has found the same rate. On a disk that
-/// only other processes delay, the rates differ, so the limit soon rises again.
+/// After a temporary stall, it returns to its share of the known capacity by this factor.
+const RECOVERY_FACTOR: f64 = 2.0;
+/// The time until the next probe grows by this factor whenever a probe has found no higher rate.
+const HOLD_FACTOR: u32 = 4;
 const MIN_HOLD_TIME: Duration = Duration::from_secs(1);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(60);
 /// A limit that ends the stalls of a quota leaves this much time without a saturated window. If
@@ -39,8 +41,13 @@ const MAX_DEBT: Duration = Duration::from_secs(2);
 pub(super) struct RateControl {
     /// In bytes a second. `None` until the disk has been saturated.
     limit: Option<f64>,
-    /// The rate of the last saturated window.
+    /// The highest rate of a window since the disk was last found to be slower.
     capacity: f64,
+    /// The capacity before the running probe.
+    probe_start_capacity: Option<f64>,
+    /// The rate of the last saturated window, and whether a later one has reached the limit without stalls.
+    saturated_rate: f64,
+    has_held_limit: bool,
     next_start: Instant,
     hold_time: Duration,
     probe_time: Instant,
@@ -78,6 +85,9 @@ impl RateControl {
         Self {
             limit: None,
             capacity: 0.0,
+            probe_start_capacity: None,
+            saturated_rate: 0.0,
+            has_held_limit: false,
             next_start: time,
             hold_time: MIN_HOLD_TIME,
             probe_time: time,
@@ -117,14 +127,26 @@ impl RateControl {
             return;
         }
         let window = std::mem::replace(window, Window::new(end));
+        let rate = window.byte_count as f64 / duration.as_secs_f64();
+        self.capacity = self.capacity.max(rate);
         if window.stall_count >= MIN_STALL_COUNT
             && window.stalled_time >= duration.mul_f64(MIN_STALLED_FRACTION)
         {
-            self.record_saturation(window.byte_count as f64 / duration.as_secs_f64(), end);
-        } else if let Some(limit) = &mut self.limit
-            && end >= self.probe_time
-            && window.has_reached_limit
-        {
+            self.record_saturation(rate, end);
+        } else if window.has_reached_limit {
+            self.raise_limit(end);
+        }
+    }
+
+    /// Adjusts the limit to a window that ended at `time` and reached it without stalls.
+    fn raise_limit(&mut self, time: Instant) {
+        let Some(limit) = &mut self.limit else { return };
+        self.has_held_limit = true;
+        let safe_limit = self.capacity * RATE_SHARE;
+        if *limit < safe_limit && self.probe_start_capacity.is_none() {
+            *limit = safe_limit.min(*limit * RECOVERY_FACTOR);
+        } else if time >= self.probe_time {
+            self.probe_start_capacity.get_or_insert(self.capacity);
             *limit *= GROWTH_FACTOR;
         }
     }
@@ -139,14 +161,38 @@ impl RateControl {
         }
         (self.saturation_count, self.last_saturation_time) = (self.saturation_count + 1, time);
         if self.saturation_count == MAX_SATURATION_COUNT {
-            *self = Self { suspension_end: time + SUSPENSION_TIME, ..Self::new(time) };
-            return;
+            return self.suspend_control(time);
         }
-        let is_confirmed = (1.0 / GROWTH_FACTOR..GROWTH_FACTOR).contains(&(rate / self.capacity));
-        self.hold_time =
-            if is_confirmed { MAX_HOLD_TIME.min(self.hold_time * 4) } else { MIN_HOLD_TIME };
-        (self.capacity, self.probe_time) = (rate, time + self.hold_time);
+        let is_repeated = std::mem::take(&mut self.has_held_limit)
+            && (1.0 / GROWTH_FACTOR..GROWTH_FACTOR).contains(&(rate / self.saturated_rate));
+        let probe_start_capacity = self.probe_start_capacity.take();
+        if is_repeated && rate < self.capacity / GROWTH_FACTOR {
+            // The stalls have ended below this rate and returned at it, so the disk has become slower.
+            self.capacity = rate;
+            self.hold_capacity(MIN_HOLD_TIME * HOLD_FACTOR, time);
+        } else if let Some(capacity) = probe_start_capacity {
+            let is_confirmed = self.capacity < capacity * GROWTH_FACTOR;
+            let hold_time = if is_confirmed { self.hold_time * HOLD_FACTOR } else { MIN_HOLD_TIME };
+            self.hold_capacity(hold_time, time);
+        } else {
+            self.probe_time = self.probe_time.max(time + MIN_HOLD_TIME);
+        }
+        self.saturated_rate = rate;
         self.limit = Some(MIN_BYTES_PER_SECOND.max(rate * RATE_SHARE));
+    }
+
+    fn hold_capacity(&mut self, hold_time: Duration, time: Instant) {
+        self.hold_time = hold_time.min(MAX_HOLD_TIME);
+        self.probe_time = time + self.hold_time;
+    }
+
+    /// Ignores stalls for [`SUSPENSION_TIME`]. Only a capacity that probes have confirmed limits the rate then.
+    fn suspend_control(&mut self, time: Instant) {
+        let (capacity, suspension_end) = (self.capacity, time + SUSPENSION_TIME);
+        let limit = (self.hold_time > MIN_HOLD_TIME * HOLD_FACTOR)
+            .then_some(MIN_BYTES_PER_SECOND.max(capacity * RATE_SHARE));
+        *self =
+            Self { limit, capacity, probe_time: suspension_end, suspension_end, ..Self::new(time) };
     }
 }
 
@@ -211,6 +257,50 @@ mod tests {
         let get_quota = |period| if period < 600 { 13 << 20 } else { 4 << 20 };
         let (_, blocked_fraction) = simulate_transfers(256 << 10, get_quota);
         assert!(blocked_fraction < 0.015, "{blocked_fraction}");
+    }
+
+    /// Records a window from `time` on that transfers `rate` MB a second, and returns the new limit in that unit.
+    fn record_window(
+        control: &mut RateControl,
+        time: &mut Instant,
+        rate: usize,
+        is_stalled: bool,
+    ) -> u64 {
+        control.window.has_reached_limit = true;
+        for _ in 0..5 {
+            *time += PERIOD;
+            let start = *time - if is_stalled { PERIOD / 2 } else { Duration::ZERO };
+            control.record_transfer(rate * 100_000, start, *time);
+        }
+        control.limit.map_or(0, |limit| (limit / 1e6).round() as u64)
+    }
+
+    #[test]
+    fn limit_returns_to_the_known_capacity_after_a_burst_of_another_writer() {
+        let mut time = Instant::now();
+        let mut control = RateControl::new(time);
+        let windows = [(125, true), (40, true), (40, true), (32, false), (64, false)];
+        let limits = windows
+            .map(|(rate, is_stalled)| record_window(&mut control, &mut time, rate, is_stalled));
+        assert_eq!(limits, [100, 32, 32, 64, 100]);
+    }
+
+    #[test]
+    fn probe_that_ends_at_a_lower_rate_postpones_the_next_one() {
+        let mut time = Instant::now();
+        let mut control = RateControl::new(time);
+        let windows = [
+            (125, true),
+            (100, false),
+            (100, false),
+            (80, true),
+            (64, false),
+            (100, false),
+            (100, false),
+        ];
+        let limits = windows
+            .map(|(rate, is_stalled)| record_window(&mut control, &mut time, rate, is_stalled));
+        assert_eq!(limits, [100, 100, 120, 64, 100, 100, 100]);
     }
 
     #[test]

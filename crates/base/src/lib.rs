@@ -18,5 +18,5 @@ pub use codec::{
 pub use environment::{UserDirectory, get_variable};
 pub use error_code::ErrorCode;
 pub use hash::{HASH_LENGTH, Hasher, ParseHashError, compute_hash, format_hash, parse_hash};
-pub use timing::{Timer, Timing, WaitCause, Waits, record_wait};
+pub use timing::{Timer, Timing, WaitCause, Waits, read_run_queue_time, record_wait};
 pub use varint::{read_varint, write_varint};

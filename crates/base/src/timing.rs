@@ -103,10 +103,17 @@ fn read_cpu_time() -> Duration {
 
 /// Returns the thread's nanoseconds in the run queue and its `read_bytes`, or 0 if the kernel does not count them.
 fn read_kernel_counters() -> [u64; 2] {
-    [("/proc/thread-self/schedstat", 1), ("/proc/thread-self/io", 9)].map(|(path, index)| {
-        let text = std::fs::read_to_string(path).unwrap_or_default();
-        text.split_whitespace().nth(index).and_then(|field| field.parse().ok()).unwrap_or(0)
-    })
+    [read_run_queue_time().as_nanos() as u64, read_counter("/proc/thread-self/io", 9)]
+}
+
+/// Returns how long the calling thread has waited for a processor, or zero if the kernel does not count that.
+pub fn read_run_queue_time() -> Duration {
+    Duration::from_nanos(read_counter("/proc/thread-self/schedstat", 1))
+}
+
+fn read_counter(path: &str, field_index: usize) -> u64 {
+    let text = std::fs::read_to_string(path).unwrap_or_default();
+    text.split_whitespace().nth(field_index).and_then(|field| field.parse().ok()).unwrap_or(0)
 }
 
 #[cfg(test)]

@@ -13,10 +13,11 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
+use anabranch_base::read_run_queue_time;
 use parking_lot::{Condvar, Mutex};
 
 pub(super) use self::platform::start_read;
-use super::rate_control::{MIN_REQUEST_BYTES, RateControl};
+use super::rate_control::{MIN_REQUEST_BYTES, MIN_STALL, RateControl};
 
 /// A read that misses the page cache loads the aligned windows of this size that it touches. This
 /// replaces the kernel's readahead, which would queue megabytes for each thread.
@@ -134,12 +135,11 @@ impl BulkPriority {
         delays: Range<Duration>,
         transfer: impl FnOnce() -> T,
     ) -> T {
-        let rate = &RATES[direction as usize];
-        let delay = rate.lock().reserve_transfer(length, Instant::now());
+        let delay = RATES[direction as usize].lock().reserve_transfer(length, Instant::now());
         std::thread::sleep(delay.clamp(delays.start, delays.end));
         self.run_admitted(length, || {
-            let (start, result) = (Instant::now(), transfer());
-            rate.lock().record_transfer(length, start, Instant::now());
+            let (timer, result) = (TransferTimer::start(), transfer());
+            timer.record_transfer(direction, length);
             result
         })
     }
@@ -197,21 +197,51 @@ impl BulkPriority {
         let [part, range] = [part, range].map(|it| it.start..it.end.min(file_length));
         let length = (range.end - range.start) as usize;
         let permit = QUEUE.acquire_permit(length, self.get_max_bytes_in_flight());
-        let start = Instant::now();
+        let timer = (self != Self::Normal).then(TransferTimer::start);
         if is_cached(file, &part) == Some(true) {
             return 0;
         }
         platform::start_read(file, &range);
         let _ = file.read_at(&mut [0], part.start);
         drop(permit);
-        if self != Self::Normal {
-            let (mut rate, end) = (RATES[Direction::Read as usize].lock(), Instant::now());
-            rate.record_transfer(length, start, end);
-            let delay = rate.reserve_transfer(length, end);
-            drop(rate);
+        if let Some(timer) = timer {
+            timer.record_transfer(Direction::Read, length);
+            let delay =
+                RATES[Direction::Read as usize].lock().reserve_transfer(length, Instant::now());
             std::thread::sleep(delay);
         }
         length
+    }
+}
+
+/// Measures how long the disk takes for a transfer. A thread of low priority also waits for a processor
+/// afterwards, which says nothing about the disk.
+struct TransferTimer {
+    start_time: Instant,
+    run_queue_time: Duration,
+}
+
+impl TransferTimer {
+    fn start() -> Self {
+        Self { run_queue_time: read_run_queue_time(), start_time: Instant::now() }
+    }
+
+    fn record_transfer(self, direction: Direction, length: usize) {
+        let end_time = Instant::now();
+        let start_time = self.compute_start_time(end_time, read_run_queue_time);
+        RATES[direction as usize].lock().record_transfer(length, start_time, end_time);
+    }
+
+    /// Returns when a transfer that ended at `end_time` would have started without the wait for a processor.
+    fn compute_start_time(
+        &self,
+        end_time: Instant,
+        read_run_queue_time: impl Fn() -> Duration,
+    ) -> Instant {
+        if end_time - self.start_time < MIN_STALL {
+            return self.start_time;
+        }
+        end_time.min(self.start_time + read_run_queue_time().saturating_sub(self.run_queue_time))
     }
 }
 
@@ -526,6 +556,16 @@ mod tests {
         };
         std::thread::scope(|scope| scope.spawn(write).join()).unwrap();
         assert_eq!(platform::count_pages(&file, &(0..LENGTH)).map_or(0, |it| it.dirty_count), 0);
+    }
+
+    #[test]
+    fn wait_for_a_processor_is_no_part_of_a_transfer() {
+        let (start_time, to_duration) = (Instant::now(), Duration::from_millis);
+        let timer = TransferTimer { start_time, run_queue_time: to_duration(100) };
+        let end_time = start_time + to_duration(30);
+        let durations = [100, 128, 200]
+            .map(|total| end_time - timer.compute_start_time(end_time, || to_duration(total)));
+        assert_eq!(durations, [30, 2, 0].map(to_duration));
     }
 
     #[test]

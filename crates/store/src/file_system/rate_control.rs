@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 /// A transfer that takes this long has stalled.
-const MIN_STALL: Duration = Duration::from_millis(8);
+pub(super) const MIN_STALL: Duration = Duration::from_millis(8);
 /// The least time over which a rate is measured. It spans several periods of a quota.
 const WINDOW: Duration = Duration::from_millis(500);
 /// The disk is saturated if this many stalls take this fraction of a window.

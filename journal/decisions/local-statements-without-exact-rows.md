@@ -10,7 +10,7 @@ its root has expired, and a later statement has changed them in every live versi
 | Option | Verdict |
 |---|---|
 | Refuse, and ask for a new clone | This was the earlier rule. It abandons the local rows and the uncommitted changes, and the new clone has inexact rows too |
-| Apply the missed entries to the clone's root | It is exact, but only while that root is retained, so another rule is still needed. Not built |
+| Apply the missed entries to the clone's root | It is exact, but only while that root is retained, so another rule is still needed. [Built later](../bugs/fixed/outdated-lazy-clone-lacked-own-work.md), for a clone with unpushed work |
 | Read other rows, with a warning | A statement such as `DELETE FROM notes WHERE id NOT IN (SELECT id FROM t)` could delete the only copy of local rows |
 | Fail once, as for undeliverable commits | A program that repeats a failed sync would accept the inexact rows without a decision |
 | Refuse until a branch with a fixed name keeps the local tables | Chosen |

@@ -14,7 +14,7 @@ That [fix](retired-lazy-clone-could-not-fill-local-table.md) assumed that a full
 
 ## Fix
 
-A lazy clone with unpushed work and all commits tries its own rows first. One that has missed a commit still reads the remote's rows, and so still differs from a full clone.
+A lazy clone with unpushed work and all commits tries its own rows first. One that had missed a commit was [fixed later](outdated-lazy-clone-lacked-own-work.md).
 
 ## Attempts that failed
 

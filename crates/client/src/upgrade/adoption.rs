@@ -1,11 +1,12 @@
 //! Upgrades a clone with the remote's stored result of a migration that it cannot reproduce.
 
+mod missed_commits;
 mod retired_rows;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
 use anabranch_migrate::{MigrationFile, Plan, compute_chain_hash};
-use anabranch_mirror::MissingHistory;
+use anabranch_mirror::{MissingHistory, RemoteLog};
 use anabranch_protocol::Migrations;
 use anabranch_table::{SchemaVersion, Snapshot};
 
@@ -84,7 +85,8 @@ pub(super) fn adopt_version(
     pull_unless_refused(&mut update, connections)?;
     let factory = CommitFactory::new(storage.get_options());
     let (history, time) = (update.get_history().clone(), factory.get_time());
-    upgrade_local_tables(&mut update, migrations, &published.branch)?;
+    let remote = (migrations, mirrors.get_remote_log());
+    upgrade_local_tables(&factory, &mut update, remote, &published.branch)?;
     if update.has_rows_or_changes() {
         stash_edits(&factory, &mut update)?;
     }
@@ -104,8 +106,9 @@ pub(super) fn adopt_version(
 
 /// Moves the local tables to the version of `published`, the state at an upgrade entry.
 fn upgrade_local_tables(
+    factory: &CommitFactory,
     update: &mut Update,
-    migrations: &Migrations,
+    (migrations, remote_log): (&Migrations, &RemoteLog),
     published: &Branch,
 ) -> Result<()> {
     let (own_version, mut reading_versions) = (update.get_version(), Vec::new());
@@ -119,7 +122,8 @@ fn upgrade_local_tables(
     if update.state.mode.is_lazy
         && let Some((&first, &last)) = reading_versions.first().zip(reading_versions.last())
     {
-        return upgrade_lazy_local_tables(update, migrations, published, (first, last));
+        let remote = (migrations, remote_log);
+        return upgrade_lazy_local_tables(factory, update, remote, published, (first, last));
     }
     // A damaged clone may lack the rows of a retired version.
     let input = match own_version < migrations.first_live_version && reading_versions.is_empty() {

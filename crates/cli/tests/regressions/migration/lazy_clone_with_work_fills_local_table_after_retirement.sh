@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# After a retirement, a local statement of a lazy clone reads its pushed commits. If the clone has missed a commit, it reads the remote's rows.
+# After a retirement, a local statement of a lazy clone reads its pushed commits. It also reads its unpushed work and the commits that it has missed.
 . "$(dirname "$0")/../common.sh"
 export ANABRANCH_DAEMON=off
 schema="CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY, v TEXT)"
@@ -20,4 +20,4 @@ results=
 for clone in unpushed pushed; do
   results+="[$(get_outcome $clone sync --migrate) $(get_outcome $clone sync --migrate): $(query_rows $clone "SELECT * FROM notes")]"
 done
-assert_one_of "$results" "[schema_version ok: 1,old;2,old;3,new][ok ok: 1,pushed]"
+assert_one_of "$results" "[schema_version ok: 1,unpushed;2,old;3,new][ok ok: 1,pushed]"

@@ -4,7 +4,8 @@
 . "$(dirname "$0")/../common.sh"
 require_idle_machine
 initialize_cluster 1; set_node_limit root_retention_seconds 1; start_cluster
-create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY, v TEXT)" \
+create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); CREATE TABLE other (v TEXT PRIMARY KEY);
+  CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY, v TEXT)" \
   "$(render_series 5000) INSERT INTO t SELECT i, printf('%050d', i) FROM series" a
 push_sql a "UPDATE t SET v = 'old' WHERE id % 100 = 0"
 # With an unrestricted token, the chunks stay readable until the node's next garbage collection.
@@ -14,9 +15,9 @@ run_command . clone "$cluster_url/a" stale --lazy --ephemeral
 run_command stale sql "SELECT count(v) FROM t"
 push_sql a "UPDATE t SET v = 'new' WHERE id = 2500"
 run_command . clone "$cluster_url/a" expired --lazy --ephemeral
-for clone in stale expired; do
-  commit_sql $clone "UPDATE t SET v = 'mine' WHERE id = 1; INSERT INTO notes VALUES (1, 'note')"
-done
+# With work in t, the stale clone would compute the exact rows from the missed entries.
+commit_sql stale "INSERT INTO other VALUES ('mine'); INSERT INTO notes VALUES (1, 'note')"
+commit_sql expired "UPDATE t SET v = 'mine' WHERE id = 1; INSERT INTO notes VALUES (1, 'note')"
 ANABRANCH_TOKEN=$admin_token publish_migration a "INSERT INTO notes SELECT id, v FROM t WHERE id = 2500; DELETE FROM t WHERE id % 100 = 99"
 ANABRANCH_TOKEN=$admin_token run_command a remote retire-version 1 --force
 sleep 6

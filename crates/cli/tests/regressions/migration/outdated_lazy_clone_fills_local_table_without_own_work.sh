@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # After a forced retirement, a migration fills the local table of a lazy clone that has missed a commit as it fills that of a full clone.
-# Cause: the lazy clone reads the remote's rows (client/src/upgrade/adoption/retired_rows.rs). A full clone pulls and reads its own, which
-# still have its undeliverable commits.
 # CONTROL=1 pushes the commits before the migration.
 . "$(dirname "$0")/../common.sh"
 export ANABRANCH_DAEMON=off

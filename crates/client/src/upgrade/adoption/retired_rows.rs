@@ -1,13 +1,19 @@
 //! Selects the synced rows that local statements read when a lazy clone leaves a retired version.
 //!
 //! A full clone pulls up to the upgrade and reads its own rows. A lazy clone cannot pull a retired version, and
-//! no node rebuilds its root once that has expired.
+//! no node rebuilds its root once that has expired. The remote still serves the entries of that version.
+
+use std::collections::BTreeSet;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, HistoryError};
+use anabranch_mirror::RemoteLog;
 use anabranch_protocol::Migrations;
-use anabranch_table::SchemaVersion;
+use anabranch_table::{SchemaVersion, Snapshot};
+use itertools::Itertools;
 
+use super::missed_commits::merge_missed_commits;
+use crate::commit_factory::CommitFactory;
 use crate::storage::Workspace;
 use crate::upgrade::local_tables::{
     BranchVersions, adopt_local_tables, adopt_local_tables_from_branch,
@@ -22,8 +28,9 @@ const BACKUP_BRANCH_PREFIX: &str = "local-tables-of-version-";
 /// Moves the local tables of a lazy clone of a retired version to the version of `published`, the state at an
 /// upgrade entry. `first` and `last` are the first and the last migration whose local statements read synced rows.
 pub(super) fn upgrade_lazy_local_tables(
+    factory: &CommitFactory,
     workspace: &mut Workspace,
-    migrations: &Migrations,
+    (migrations, remote_log): (&Migrations, &RemoteLog),
     published: &Branch,
     (first, last): (SchemaVersion, SchemaVersion),
 ) -> Result<()> {
@@ -41,19 +48,29 @@ pub(super) fn upgrade_lazy_local_tables(
         == compute_offset(state.published.index, own_version)
         || (!has_late_commit && state.progress.pushed_commit_count == published.get_commit_count());
     // A full clone's local statements also read its undeliverable work, which the remote's rows lack.
-    let prefers_own_rows = has_all_commits
-        && (workspace.get_working_set().is_dirty() || workspace.has_unacknowledged_commits());
-    if prefers_own_rows && try_own_rows(workspace, published)? {
+    let needs_own_rows = has_work_on_inputs(workspace, published, last)?;
+    let next = SchemaVersion(own_version.0 + 1);
+    if needs_own_rows && has_all_commits && try_pulled_rows(workspace, published)? {
         return Ok(());
     }
-    if is_published_exact {
+    if needs_own_rows
+        && !has_all_commits
+        && find_upgrade_offset(next) == find_upgrade_offset(last)
+        && let Some(upgrade) = migrations.chain.get(own_version.0 as usize)
+        && try_own_rows(workspace, published, |it| {
+            merge_missed_commits(factory, it, remote_log, upgrade.entry_index - 1)
+        })?
+    {
+        return Ok(());
+    }
+    if is_published_exact && !needs_own_rows {
         let mut attempt = workspace.clone();
         if adopt_local_tables_from_later_version(&mut attempt, published)? {
             *workspace = attempt;
             return Ok(());
         }
     }
-    if has_all_commits && !prefers_own_rows && try_own_rows(workspace, published)? {
+    if has_all_commits && !needs_own_rows && try_pulled_rows(workspace, published)? {
         return Ok(());
     }
 
@@ -73,7 +90,7 @@ pub(super) fn upgrade_lazy_local_tables(
         ));
     }
     let mut source = "the rows of the last pull";
-    if has_all_commits || !try_own_rows(workspace, published)? {
+    if has_all_commits || !try_pulled_rows(workspace, published)? {
         source = "the rows of a later version";
         let stores = workspace.stores.clone();
         let versions = BranchVersions {
@@ -91,17 +108,57 @@ pub(super) fn upgrade_lazy_local_tables(
     Ok(())
 }
 
-/// Migrates the local tables on the clone's own rows. Returns `false`, without a change, if those have expired.
-fn try_own_rows(workspace: &mut Workspace, published: &Branch) -> Result<bool> {
+/// Returns whether the unpushed work of `workspace` may change a table that a migration up to `last` reads.
+fn has_work_on_inputs(
+    workspace: &Workspace,
+    published: &Branch,
+    last: SchemaVersion,
+) -> Result<bool> {
+    let (own_version, working_set) = (workspace.get_version(), workspace.get_working_set());
+    let mut tables = BTreeSet::from_iter(working_set.tables.keys().copied());
+    let commits = workspace.read_unacknowledged_commits()?.map_ok(|pending| pending.commit);
+    for commit in commits.chain(working_set.get_stashed_commits().iter().cloned().map(Ok)) {
+        for changeset in commit?.list_affected_changesets() {
+            // An earlier migration can have moved those rows to any table.
+            if changeset.version < own_version {
+                return Ok(true);
+            }
+            tables.extend(changeset.tables.iter().map(|(table, _)| *table));
+        }
+    }
+    for version in (own_version.0 + 1..=last.0).map(SchemaVersion) {
+        let plan = workspace.get_history().get_plan(published, version)?;
+        if tables.iter().any(|&table| plan.reads_table(table)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Like [`try_own_rows`], on the rows of the last pull with the clone's work.
+fn try_pulled_rows(workspace: &mut Workspace, published: &Branch) -> Result<bool> {
+    try_own_rows(workspace, published, |it| it.get_snapshot().map(Some))
+}
+
+/// Migrates the local tables on the result of `read_input`, which derives from the clone's own rows. Returns
+/// `false`, without a change, if that is `None` or those rows have expired.
+fn try_own_rows(
+    workspace: &mut Workspace,
+    published: &Branch,
+    read_input: impl FnOnce(&Workspace) -> Result<Option<Snapshot>>,
+) -> Result<bool> {
     let Some(source) = workspace.stores.get_lazy_source() else { return Ok(false) };
     // `fetch --complete`, which otherwise serves large migrations, cannot download a retired version.
     let (history, mut attempt) = (workspace.get_history().clone(), workspace.clone());
     attempt.stores.history =
         history.with_context(history.get_context().clone().without_fetch_limit());
-    let input = workspace.get_snapshot()?;
-    let migrate = || adopt_local_tables(&mut attempt, input, published);
-    let Some(result) = source.get_failures().run_unless_expired(migrate)? else { return Ok(false) };
-    result?;
+    let migrate = || match read_input(&attempt)? {
+        Some(input) => adopt_local_tables(&mut attempt, input, published).map(|()| true),
+        None => Ok(false),
+    };
+    if !source.get_failures().run_unless_expired(migrate)?.unwrap_or(Ok(false))? {
+        return Ok(false);
+    }
     attempt.stores.history = history;
     *workspace = attempt;
     Ok(true)

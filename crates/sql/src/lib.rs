@@ -14,6 +14,7 @@
 
 mod ambiguity;
 mod deterministic;
+mod divided_edits;
 mod dml;
 mod engine;
 mod error;
@@ -44,6 +45,7 @@ pub use anabranch_frontend::{
     is_keyword, quote_identifier, split_list, split_statements, strip_marker, tokenize,
 };
 pub use deterministic::{DeterministicEngine, QueryInfo, QueryLimits, RowSelection, SourceRows};
+pub use divided_edits::{DividedEdits, EditStart, FinishedPart};
 pub use dml::SequenceLog;
 pub use engine::{Engine, InterruptHandle, describe_views, require_synced_table};
 pub use error::SqlError;

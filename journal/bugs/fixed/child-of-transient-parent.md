@@ -43,8 +43,8 @@ its links, if the clone has uncommitted changes. Not timed.
 
 ## What stays open
 
-The edits are not divided in a script that the remote runs, beyond 64 stashed commits, or in an explicit transaction during which another one has changed the clone. A claim is
-not divided either. There a losing delete lists up to 1,000 inserted children, as before, and not the rows below them (`merge/restored_parent_lacks_child_of_claim`).
+The edits are not divided beyond 64 stashed commits, in a claim of which one part would exceed the limit on its rows, or in a transaction whose earlier state collides with another writer of the clone.
+There a losing delete lists up to 1,000 inserted children, as before, and not the rows below them. Other claims, scripts on the remote and overlapping transactions were [fixed later](child-of-claim-stays-deleted.md).
 
 ## Tests
 

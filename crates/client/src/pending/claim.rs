@@ -19,7 +19,7 @@ use crate::{Error, Result};
 /// A claim whose outcome is unknown.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Claim {
-    /// The deletes of rows that the claim inserts again. They are accepted only with `commit`.
+    /// The earlier writes of a claim that a delete has divided. They are accepted only with `commit`.
     pub stashed: Vec<Commit>,
     pub commit: Commit,
     pub guard: ClaimGuard,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::EntryReference;
+use anabranch_history::{CommitContent, EntryReference};
 use anabranch_sql::{
     InterruptHandle, ReadLog, ReadSet, SequenceLog, SqlError, Transaction, UnchangedRows,
     find_check_violations,
@@ -279,10 +279,11 @@ impl OpenTransaction {
                     (savepoint.start, savepoint.snapshot) = (Arc::clone(&current), snapshot);
                     savepoint.parts = EditParts::default();
                 }
+                let parts = (self.parts)
+                    .rebase_rows(|rows| rebase(&self.start, rows, &self.rows.reads, &current))?;
                 let reads = std::mem::take(&mut self.rows.reads);
                 self.rows.replace_rows(current.get_snapshot()?, rebased, reads);
-                // The rows of the parts lack the other transactions' writes.
-                (self.start, self.parts) = (current, EditParts::default());
+                (self.start, self.parts) = (current, parts);
             }
             self.update = Some(update);
         }
@@ -348,9 +349,11 @@ impl OpenTransaction {
         // those that the transaction read.
         self.is_serializable = true;
         self.savepoints.clear();
-        // A claim is accepted or rejected whole, and its guard describes one commit.
-        self.parts = EditParts::default();
-        self.lock()?;
+        let edited = self.lock()?;
+        // A claim may have no bulk write, and its net change can be smaller than a part.
+        if self.parts.is_divided() && has_bulk_write(&edited)? {
+            self.parts = EditParts::default();
+        }
         // A version control function or DDL may have taken the lock earlier.
         if self.has_concurrent_changes() {
             return Err(Error::Serialization("another transaction changed rows".into()));
@@ -433,6 +436,13 @@ impl OpenTransaction {
         self.start = Arc::clone(start);
         Ok(())
     }
+}
+
+/// Returns whether committing the working set of `workspace` would deliver a bulk write.
+fn has_bulk_write(workspace: &Workspace) -> Result<bool> {
+    let edits = workspace.record_commit(CommitContent::default())?;
+    let mut commits = workspace.get_working_set().get_stashed_commits().iter().chain(&edits);
+    Ok(commits.any(|commit| !commit.list_trees().is_empty()))
 }
 
 fn begin_update(storage: &CloneStorage, interrupt: &InterruptHandle) -> Result<Update> {

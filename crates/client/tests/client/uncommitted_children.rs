@@ -1,9 +1,9 @@
 //! A losing delete returns with the children that were still uncommitted when it ran.
 
-use anabranch_client::{ConflictPolicy, Side};
+use anabranch_client::{ConflictPolicy, ScriptOptions, Side};
 
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
-use crate::support::Remote;
+use crate::support::{Remote, TestClone};
 
 const SCHEMA: &str = "
     CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
@@ -79,6 +79,89 @@ fn edit_that_is_undone_after_a_division_meets_no_concurrent_write() {
             run_scenario(SCHEMA, ROWS, &format!("a push {theirs}\n{edits}\n{ending}"));
         }
     }
+}
+
+/// Calls `write` with a clone, in which it must deliver [`INSERT`] and [`DELETE`]. Asserts that the children
+/// return if that delete loses, and that the writes are listed and reverted as one commit.
+fn assert_children_return(write: impl Fn(&TestClone)) {
+    for is_reverted in [false, true] {
+        let remote = Remote::start(&[SCHEMA], ROWS);
+        let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+        let count_commits = || first.query("SELECT count(*) FROM anabranch_log").parse::<u64>();
+        let commit_count = count_commits().unwrap();
+        write(&first);
+        first.sync();
+        assert_eq!(count_commits(), Ok(commit_count + 1));
+        assert_eq!(remote.create_clone("deleted").query(CHILDREN), "7|NULL");
+        if is_reverted {
+            first.revert("HEAD").unwrap();
+            first.sync();
+        } else {
+            second.commit_sql(RENAME);
+            second.repository.sync(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+        }
+        let expected = if is_reverted { "" } else { "7|1, 8|1, 9|8" };
+        assert_eq!(remote.create_clone("fresh").query(CHILDREN), expected);
+    }
+}
+
+#[test]
+fn children_of_a_claim_return() {
+    assert_children_return(|clone| _ = clone.claim(&format!("{INSERT}; {DELETE}")).unwrap());
+}
+
+#[test]
+fn children_of_a_script_on_the_remote_return() {
+    assert_children_return(|clone| {
+        let options = ScriptOptions {
+            commit_message: Some("edits"),
+            is_on_remote: true,
+            ..ScriptOptions::default()
+        };
+        clone.run_script(&format!("{INSERT}; {DELETE}"), options).unwrap();
+    });
+}
+
+#[test]
+fn children_of_a_transaction_that_overlaps_another_writer_return() {
+    assert_children_return(|clone| {
+        let mut connection = clone.connect_sql().unwrap();
+        let sql = format!("BEGIN; {INSERT}; {DELETE}");
+        sql.split("; ").for_each(|statement| _ = connection.query(statement, &[]).unwrap());
+        clone.run_sql("UPDATE users SET name = 'ben' WHERE id = 2");
+        connection.query("COMMIT", &[]).unwrap();
+        assert_eq!(clone.query("SELECT name FROM users"), "ben");
+        clone.commit("edits").unwrap();
+    });
+}
+
+#[test]
+fn lost_claim_delivers_none_of_its_parts() {
+    for concurrent in [RENAME, "UPDATE users SET name = 'ben' WHERE id = 2"] {
+        let remote = Remote::start(&[SCHEMA], ROWS);
+        let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+        second.commit_sql(concurrent);
+        second.sync();
+        let sql = format!("UPDATE users SET name = 'busy' WHERE id = 2; {INSERT}; {DELETE}");
+        assert!(first.claim(&sql).is_err());
+        first.sync();
+        assert_eq!(first.query(CHILDREN), "");
+        assert_eq!(first.query("SELECT count(*) FROM users WHERE name <> 'busy'"), "2");
+    }
+}
+
+#[test]
+fn claim_stays_undivided_if_a_part_would_exceed_its_row_limit() {
+    let remote = Remote::start(&[SCHEMA], ROWS);
+    let clone = remote.create_clone("clone");
+    let row_count = anabranch_history::BULK_ROW_COUNT + 1;
+    let sql = format!(
+        "UPDATE users SET name = 'ben' WHERE id = 2;
+         WITH RECURSIVE series (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM series WHERE id < {row_count})
+         INSERT INTO tokens SELECT id, 1 FROM series; {DELETE}"
+    );
+    clone.claim(&sql).unwrap();
+    assert_eq!(remote.create_clone("fresh").query("SELECT name FROM users"), "ben");
 }
 
 #[test]

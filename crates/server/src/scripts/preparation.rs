@@ -115,13 +115,13 @@ fn prepare_script(preparer: &Preparer, call: &ScriptCall) -> Result<Option<Prepa
     let mut engine = ScriptEngine::new(script_history.get_nodes().clone());
     let mut series = CommitSeries::new(&script_history, log.branch.clone());
     let (rows, mut tables) = (series.get_rows()?, BTreeSet::new());
-    let (mut outcome, commit) =
+    let (mut outcome, commits) =
         run_task(&mut engine, &mut series, &task, Some(&mut tables)).or_else(convert_task_error)?;
     let mut push = None;
-    if let Some(commit) = commit {
-        tables.extend(commit.changesets.iter().flat_map(|it| &it.tables).map(|(table, _)| *table));
-        let pushes =
-            [Push { commits: vec![commit], token_id: Some(task.token_id), ..Push::default() }];
+    if !commits.is_empty() {
+        let changesets = commits.iter().flat_map(|it| &it.changesets);
+        tables.extend(changesets.flat_map(|it| &it.tables).map(|(table, _)| *table));
+        let pushes = [Push { commits, token_id: Some(task.token_id), ..Push::default() }];
         let staged = basis.1.and_then(|id| states.find_staged(id));
         let (target, time) = ((&log.branch, &log.index), get_wall_time().as_micros() as i64);
         // Running inside the global thread pool makes the merge divide small batches too.

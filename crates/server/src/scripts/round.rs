@@ -248,17 +248,13 @@ fn merge_results(
     let (expected_count, mut pushes, mut positions) =
         (outcomes.len() + results.len(), Vec::new(), Vec::new());
     for (result, &token_id) in results.into_iter().zip(&token_ids[outcomes.len()..]) {
-        let (outcome, commit) = match result {
+        let (outcome, commits) = match result {
             // The script runs again as the first of a round.
             Err(_) if !outcomes.is_empty() => break,
             result => result?,
         };
-        if let Some(commit) = commit {
-            pushes.push(Push {
-                commits: vec![commit],
-                token_id: Some(token_id),
-                ..Push::default()
-            });
+        if !commits.is_empty() {
+            pushes.push(Push { commits, token_id: Some(token_id), ..Push::default() });
             positions.push(outcomes.len());
         }
         outcomes.push(outcome);

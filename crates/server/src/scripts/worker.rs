@@ -37,8 +37,8 @@ pub(super) struct Task {
     pub failure: Option<ScriptFailure>,
 }
 
-/// The outcome of a task with its commit, or an error of this node.
-pub(super) type TaskResult = Result<(ScriptOutcome, Option<Commit>)>;
+/// The outcome of a task with its commit, which follows its stashed parts, or an error of this node.
+pub(super) type TaskResult = Result<(ScriptOutcome, Vec<Commit>)>;
 
 /// The results of the next tasks of a batch.
 pub(super) struct BatchResults {
@@ -186,7 +186,7 @@ impl Batch {
 pub(super) fn convert_task_error(error: ServerError) -> TaskResult {
     match error.is_local() {
         true => Err(error),
-        false => Ok((Err(ScriptFailure::new(error.get_code(), error)), None)),
+        false => Ok((Err(ScriptFailure::new(error.get_code(), error)), Vec::new())),
     }
 }
 
@@ -198,7 +198,7 @@ pub(super) fn run_task(
     read_tables: Option<&mut BTreeSet<TableId>>,
 ) -> TaskResult {
     if let Some(failure) = &task.failure {
-        return Ok((Err(failure.clone()), None));
+        return Ok((Err(failure.clone()), Vec::new()));
     }
     let (request, nonce) = (&task.request, rand::random::<u64>());
     let ((script, message), time) =
@@ -212,14 +212,14 @@ pub(super) fn run_task(
         let reads = transaction.read_set.iter().chain(&transaction.last_reads);
         tables.extend(reads.flat_map(|it| it.tables.keys()));
     }
-    let output = match result {
-        Ok(output) => output,
-        Err(error) => return Ok((Err(convert_script_error(error)?), None)),
+    let (output, parts) = match result {
+        Ok(result) => result,
+        Err(error) => return Ok((Err(convert_script_error(error)?), Vec::new())),
     };
     let (author, message) = (request.author.clone(), message.clone());
     let content = CommitContent { author, time, nonce, message, ..CommitContent::default() };
-    let commit = series.add_commit(transaction.snapshot, &transaction.reads, content)?;
-    Ok((Ok((output, commit.as_ref().map(Commit::id))), commit))
+    let commits = series.add_commit(transaction.snapshot, (transaction.reads, parts), content)?;
+    Ok((Ok((output, commits.last().map(Commit::id))), commits))
 }
 
 /// Fails if the cause of `error` lies in this node, so that it is not the script's outcome.
@@ -275,7 +275,7 @@ mod tests {
             .map(|_| run_tasks(vec![quick(), create_task(endless, Duration::ZERO), quick()]))
             .find(|batch| batch.overrun.is_some())
             .unwrap();
-        assert!(matches!(&results[..], [Ok((Ok(_), None))]));
+        assert!(matches!(&results[..], [Ok((Ok(_), commits))] if commits.is_empty()));
         assert_eq!(run_tasks(vec![quick(), quick()]).results.len(), 2);
         let failure = overrun.unwrap().blocking_recv().unwrap();
         assert!(matches!(failure, Some((0, ScriptFailure::Other(ErrorCode::Limit, _)))));

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::budget::{charge_instructions, charge_work, run_with_budget};
 use crate::{
-    Engine, ResultColumn, ResultSet, RowSink, SqlError, Statement, StatementKind, Transaction,
+    DividedEdits, EditStart, Engine, OperationLog, ResultColumn, ResultSet, RowSink, SqlError,
+    Statement, StatementKind, Transaction,
 };
 
 /// The total length of a script's statements.
@@ -168,21 +169,33 @@ impl From<ScriptFailure> for SqlError {
 }
 
 /// Runs scripts one at a time, each within the budget, and caches their plans.
-pub struct ScriptEngine(Engine);
+pub struct ScriptEngine {
+    engine: Engine,
+    nodes: NodeStore,
+}
 
 impl ScriptEngine {
     /// Returns an engine that reads trees from `nodes`.
     pub fn new(nodes: NodeStore) -> Self {
-        Self(Engine::new(nodes))
+        Self { engine: Engine::new(nodes.clone()), nodes }
     }
 
     /// Runs `script`, which may use no local table. After an error, `transaction` must be discarded.
+    /// Also returns the parts of the edits, for which the present rows of `transaction` count as committed.
     pub fn run_script(
         &mut self,
         transaction: &mut Transaction,
         script: &Script,
-    ) -> Result<ScriptOutput, SqlError> {
+    ) -> Result<(ScriptOutput, DividedEdits), SqlError> {
         script.check_size()?;
+        // The first statement meets no uncommitted row.
+        let committed = (script.statements.len() > 1).then(|| transaction.snapshot.clone());
+        let (mut parts, operations) = (DividedEdits::default(), &OperationLog::default());
+        let start = committed.as_ref().map(|committed| EditStart {
+            committed,
+            operations,
+            stashed_count: 0,
+        });
         transaction.has_local_rows = false;
         transaction.read_set.take_if(|_| script.statements.len() == 1);
         let (mut collector, mut changed_row_count) = (ResultCollector::default(), 0);
@@ -191,8 +204,17 @@ impl ScriptEngine {
             for sent in &script.statements {
                 charge_work(STATEMENT_UNIT_COUNT)?;
                 let statement = sent.parse()?;
-                let outcome =
-                    self.0.execute(transaction, &statement, &sent.parameters, &mut collector)?;
+                let before = start.as_ref().map(|start| (start, transaction.snapshot.clone()));
+                parts.begin_statement(transaction);
+                let outcome = self.engine.execute(
+                    transaction,
+                    &statement,
+                    &sent.parameters,
+                    &mut collector,
+                )?;
+                if let Some((start, before)) = before {
+                    parts.finish_statement(&self.nodes, start, &before, transaction)?;
+                }
                 changed_row_count += outcome.changed_row_count;
                 if let StatementKind::Dml(_) = statement.kind() {
                     require_row_count(expected_row_count.take(), outcome.changed_row_count)?;
@@ -203,7 +225,7 @@ impl ScriptEngine {
             }
             require_row_count(expected_row_count, 0)
         })?;
-        Ok(ScriptOutput { results: collector.results, changed_row_count })
+        Ok((ScriptOutput { results: collector.results, changed_row_count }, parts))
     }
 
     /// Runs the statements of `script` only for what they read, as far as one budget allows. A statement
@@ -212,7 +234,7 @@ impl ScriptEngine {
         transaction.has_local_rows = false;
         let trace_statement = |sent: &ScriptStatement| {
             charge_work(STATEMENT_UNIT_COUNT)?;
-            drop(self.0.execute(
+            drop(self.engine.execute(
                 transaction,
                 &sent.parse()?,
                 &sent.parameters,

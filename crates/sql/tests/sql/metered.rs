@@ -36,7 +36,7 @@ fn run_script(
     let statements = statements.iter().map(|it| ScriptStatement::new(it, Vec::new()));
     let script =
         Script { statements: statements.collect::<Result<_, _>>()?, expected_row_count: None };
-    engine.run_script(&mut database.transaction.clone(), &script)
+    engine.run_script(&mut database.transaction.clone(), &script).map(|(output, _)| output)
 }
 
 #[test]

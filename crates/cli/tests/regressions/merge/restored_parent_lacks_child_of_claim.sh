@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Promise (merging.md#resolving): when the delete of a claim loses, its row returns with the children that the claim had inserted.
-# Cause: a claim is one commit, so no write has the child's state from before the delete.
 # CONTROL=1 makes an ordinary commit.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);

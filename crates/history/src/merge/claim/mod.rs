@@ -31,7 +31,11 @@ pub(super) fn check_claim(
     guard: &ClaimGuard,
 ) -> Result<Vec<Conflict>> {
     let claims = entry.list_stamped_commits().filter(|(_, it)| it.kind == CommitKind::Claim);
-    let Some((claim, _)) = claims.last() else { return Ok(Vec::new()) };
+    let Some((claim, commit)) = claims.last() else { return Ok(Vec::new()) };
+    // The earlier writes of a claim can be in stashed commits, which are its parents.
+    let first_position = (entry.list_stamped_commits())
+        .find(|(_, it)| it.kind == CommitKind::Stashed && commit.parents.contains(&it.to_parent()))
+        .map_or(claim.position, |(part, _)| part.position);
     let schema = rows.history.get_schema(rows.branch, rows.version)?;
     if let Some(reason) = find_invalid_part(&schema, guard) {
         return Err(HistoryError::InvalidCommit { commit: claim.id, reason });
@@ -40,7 +44,7 @@ pub(super) fn check_claim(
     for (row, row_guard) in &guard.rows {
         let table = get_table(&schema, row.table)?;
         let base = BaseView::new(rows.history, rows.branch, rows.version, table)?;
-        conflicts.extend(check_row(rows, &base, &claim, row, row_guard)?);
+        conflicts.extend(check_row(rows, &base, (&claim, first_position), row, row_guard)?);
     }
     if conflicts.iter().any(|conflict| conflict.kind == ConflictKind::Claim) {
         conflicts.retain(|conflict| conflict.kind == ConflictKind::Claim);
@@ -67,11 +71,12 @@ fn find_invalid_part(schema: &Schema, guard: &ClaimGuard) -> Option<String> {
     Some(format!("its guard scans table {}, which is unknown or has too many ranges", table.0))
 }
 
-/// Values and merge rules do not matter: changing a cell and changing it back are two writes.
+/// Values and merge rules do not matter: changing a cell and changing it back are two writes. The writes of
+/// `claim` start at `first_position`.
 fn check_row(
     rows: &RowMerger,
     base: &BaseView,
-    claim: &Stamp,
+    (claim, first_position): (&Stamp, u64),
     row: &RowId,
     guard: &RowGuard,
 ) -> Result<Option<Conflict>> {
@@ -105,7 +110,7 @@ fn check_row(
         let reason = "had its insert or delete undone by another commit first";
         return report_conflict(guard.is_matched, Vec::new(), reason);
     }
-    let own_writes = rows.list_writes(rows.version, table, &row.key, claim.position)?.into_iter();
+    let own_writes = rows.list_writes(rows.version, table, &row.key, first_position)?.into_iter();
     let origins =
         own_writes.filter_map(|it| it.write.observed_base).flat_map(|it| it.origins).collect_vec();
     let is_written = |column: ColumnId| -> Result<bool> {

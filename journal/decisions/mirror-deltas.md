@@ -20,7 +20,7 @@ deltas, without saying so.
 | Who compacts without a daemon | The next pull; a process that sleeps until the age limit; `gc --auto` at once | `gc --auto` at once, which bounds the time without a lingering process. A pull of fewer than 32 commits is eager, as before |
 | The age of a tail | The times in its entries; a field of the branch; a file beside the mirror | A file. A pull of 3,400 commits spans ten minutes of the remote's time, although the host has only just received them. A field would have changed the format of every record that embeds a branch |
 | A wrong root | Recompute from the log; download | Remove the branch's mirrors, so that the next pull copies the differing chunks. The fault may be in the replay itself. A file names the tail, and each clone that continues it warns |
-| The sync's own entries | Wait for the daemon; append under the lock; keep them in the clone | In the clone, as private deltas in its state file, up to 24 entries. The sync then takes no shared lock, waits for no other process and syncs one file. The daemon's registration no longer makes pulls yield, and that code is gone |
+| The sync's own entries | Wait for the daemon; append under the lock; keep them in the clone | In the clone, as private deltas in its state file, up to 24 entries, and [later up to 256](private-extensions.md). The sync then takes no shared lock, waits for no other process and syncs one file. The daemon's registration no longer makes pulls yield, and that code is gone |
 | Where a compaction writes | The open segment; a segment of its own | Its own from 2,000 edits on. In the open segment each chunk dirties an index page, and the next pull's `fdatasync` writes them all. Each new segment adds a probe to lookups, so the age limit is two minutes and not one |
 
 ## Measurements
@@ -84,8 +84,7 @@ builds such a tail. These are the ratios of the medians from a new process, agai
   and 177 MB at 60 million, and the collector then copies the segments that it has thinned.
 - **Cold reads.** At 60 million rows on a host with a cloud disk's limits, the store does not fit in the page cache. The host then made 1,200 to 2,600 requests a second, mostly
   reads of old rows and of the leaves that a compaction rewrites. A compaction took 15 s of each cycle of 22 s. Entries that carry their index edits would remove the first kind.
-- **Syncs at a high rate.** At 555 commits a second the daemon's batches of 100 ms leave up to 55 entries, so about half of the syncs exceed the 24 private ones, by arithmetic.
-  They append under the lock, with a second `fdatasync`.
+- **Syncs at a high rate.** At 555 commits a second, four syncs in five exceeded the 24 private entries and appended under the lock. [They no longer do](private-extensions.md).
 
 ## What went wrong
 

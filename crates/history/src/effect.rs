@@ -161,6 +161,13 @@ pub(crate) enum TreeEffect<T> {
 }
 
 impl<T> TreeEffect<T> {
+    fn count_keys(&self) -> usize {
+        match self {
+            Self::Keys(changes) => changes.len(),
+            Self::Replace { .. } => 0,
+        }
+    }
+
     fn list_trees(&self) -> Vec<Tree> {
         match self {
             Self::Keys(_) => Vec::new(),
@@ -177,6 +184,15 @@ impl VersionEffect {
             trees.extend(base.lineage.values().flat_map(TreeEffect::list_trees));
         }
         trees
+    }
+
+    /// Returns the number of listed changes of the head, the base and the lineage.
+    pub fn count_listed_changes(&self) -> usize {
+        let base_counts = self.base.iter().flat_map(|base| {
+            let table_counts = base.tables.values().map(TreeEffect::count_keys);
+            table_counts.chain(base.lineage.values().map(TreeEffect::count_keys))
+        });
+        self.head.values().map(TreeEffect::count_keys).chain(base_counts).sum()
     }
 
     /// Returns every head change outside replaced tables, given the commits of the same entry.

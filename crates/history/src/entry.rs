@@ -166,12 +166,18 @@ impl Entry {
         EntryReference { index: self.get_index(), id: self.to_commit().id() }
     }
 
-    /// Returns whether replaying the entry at `version` changes only listed rows of that head.
-    pub fn has_only_row_changes(&self, version: SchemaVersion) -> bool {
+    /// Returns whether replaying the entry changes only rows and lineage entries that it lists.
+    pub fn has_only_row_changes(&self) -> bool {
         self.upgrades.is_empty()
             && self.get_retired_version().is_none()
             && self.list_trees().is_empty()
-            && self.effects.iter().all(|effect| effect.version >= version && effect.base.is_none())
+    }
+
+    /// Returns the number of writes and of other changes that the entry lists, at all versions. Its replay
+    /// changes no more rows of a table.
+    pub fn count_listed_changes(&self) -> usize {
+        let write_count: usize = self.commits.iter().map(|it| it.commit.count_writes()).sum();
+        write_count + self.effects.iter().map(VersionEffect::count_listed_changes).sum::<usize>()
     }
 
     /// Returns the root hash of `version` after this entry, if the entry affects that version. An

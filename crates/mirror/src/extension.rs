@@ -1,10 +1,9 @@
-//! Lets a clone apply a short reply by itself, without writing to the shared store.
+//! Lets a clone apply a reply by itself, without writing to the shared store.
 //!
-//! Advancing a mirror takes its lock and syncs a segment. The fetch daemon does that for the same
-//! entries a moment later. So the clone pins the durable mirror, and keeps the reply's entries as
-//! private deltas, which fit in its state file. See `journal/decisions/mirror-deltas.md`.
+//! Advancing a mirror waits for its lock and syncs a segment that other processes write. The fetch daemon
+//! does that for the same entries a moment later. So the clone pins the durable mirror, and keeps the reply's
+//! entries as private deltas. See `journal/decisions/private-extensions.md`.
 
-use anabranch_base::Record;
 use anabranch_history::{Branch, Entry, History};
 use anabranch_protocol::{EntryBlock, SyncReply};
 use anabranch_tree::{DeltaScope, Direction};
@@ -12,10 +11,13 @@ use anabranch_tree::{DeltaScope, Direction};
 use crate::writer::APPLYING_PHASE;
 use crate::{Mirror, Mirrors, PreparedPull, Result, VersionRange};
 
-/// The most entries and bytes of deltas in an extension. More would leave too little of the state
-/// file to the clone's next commits, each of which also writes the extension again.
-const MAX_ENTRY_COUNT: u64 = 24;
-const MAX_SIZE: u64 = 24 << 10;
+/// The most entries in an extension, and so in a reply beside a fetch daemon. A store is further behind only
+/// while its daemon catches up, or if that has stopped.
+pub(crate) const MAX_ENTRY_COUNT: u64 = 256;
+/// The most bytes of encoded entries and the most changes in an extension. They leave most of the limits
+/// of private deltas to the clone's own edits.
+const MAX_SIZE: usize = 1 << 20;
+const MAX_CHANGE_COUNT: usize = 8192;
 
 impl Mirrors {
     /// Returns the stored mirror, and its branch with the remaining entries of `reply` as private deltas
@@ -39,21 +41,20 @@ impl Mirrors {
         if !(1..=MAX_ENTRY_COUNT).contains(&entry_count) {
             return Ok(None);
         }
+        if pulled.blocks.iter().map(EntryBlock::get_uncompressed_length).sum::<usize>() > MAX_SIZE {
+            return Ok(None);
+        }
         let mut entries = EntryBlock::decode_entries(&pulled.blocks)?;
         entries.retain(|entry| entry.get_index() > mirror.get_last_index());
-        let is_small = |entry: &Entry| {
-            entry.has_only_row_changes(start.get_version())
-                && entry.to_record().len() as u64 <= MAX_SIZE
-        };
-        if entries.len() as u64 != entry_count || !entries.iter().all(is_small) {
+        if entries.len() as u64 != entry_count
+            || !entries.iter().all(Entry::has_only_row_changes)
+            || entries.iter().map(Entry::count_listed_changes).sum::<usize>() > MAX_CHANGE_COUNT
+        {
             return Ok(None);
         }
         // `complete_pull` finds the cause of an error, which may be a mirror of another history.
         let extended = history.defer_entries(start, &entries, DeltaScope::Private).ok();
-        let extended = extended.filter(|branch| {
-            branch.get_tip() == reply.tip
-                && branch.sum_deltas().size <= start.sum_deltas().size + MAX_SIZE
-        });
+        let extended = extended.filter(|branch| branch.get_tip() == reply.tip);
         if extended.is_some() {
             self.get_store().report_progress(APPLYING_PHASE, entry_count, entry_count);
         }
@@ -79,7 +80,7 @@ impl Mirrors {
         let indexes = mirror.get_last_index() + 1..=last_index;
         let entries = branch.read_entries(history.get_nodes(), indexes, Direction::Forward)?;
         let entries: Vec<Entry> = entries.collect::<Result<_, _>>()?;
-        if entries.iter().all(|entry| entry.has_only_row_changes(version)) {
+        if entries.iter().all(Entry::has_only_row_changes) {
             let extended =
                 store.history.defer_entries(&mirror.branch, &entries, DeltaScope::Shared)?;
             store.request_compaction(&catalog.publish_branch(&extended)?.branch);

@@ -20,7 +20,7 @@ use crate::lock::{MIN_WRITER_TIMEOUT, WaitOptions};
 use crate::writer::MirrorWriter;
 use crate::{
     Catalog, Downloader, MAX_GAP_COMMIT_COUNT, Mirror, MirrorError, MirrorStore, MissingHistory,
-    RemoteLog, Result, RunCache, VersionRange,
+    RemoteLog, Result, RunCache, VersionRange, extension,
 };
 
 /// The time that a writer gets for each entry and each upgrade, before it is taken as paused.
@@ -29,8 +29,6 @@ const UPGRADE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// More entries than this are downloaded only by the mirror's writer, and so once for a store.
 const MAX_REPLY_ENTRY_COUNT: u64 = 4096;
-/// The same limit with a fetch daemon, which is further behind only while it catches up.
-const MAX_FOLLOWED_REPLY_ENTRY_COUNT: u64 = 256;
 /// The same limit while another pull advances the mirror. Applying this few entries is as fast as
 /// waiting for that process.
 const MAX_CONTENDED_REPLY_ENTRY_COUNT: u64 = 3;
@@ -101,7 +99,7 @@ impl Mirrors {
         let has_daemon = self.has_daemon(range);
         let max_entry_count = match has_daemon {
             _ if self.is_daemon => MAX_REPLY_ENTRY_COUNT,
-            true => MAX_FOLLOWED_REPLY_ENTRY_COUNT,
+            true => extension::MAX_ENTRY_COUNT,
             false if self.catalog.get_lock(range).has_writer(&start) => {
                 MAX_CONTENDED_REPLY_ENTRY_COUNT
             }

@@ -2,6 +2,7 @@
 
 pub mod checker;
 mod costs;
+mod extensions;
 mod host;
 mod identity;
 mod interleavings;

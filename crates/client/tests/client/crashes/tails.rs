@@ -21,7 +21,7 @@ use crate::support::{
     INCREMENT, Remote, TRACKER_ROWS, TestClone, assert_fails, format_event_insert,
 };
 
-fn start_remote(shares_store: bool) -> Remote {
+pub fn start_remote(shares_store: bool) -> Remote {
     Remote { shares_store, keeps_tails: true, ..Remote::start_tracker() }
 }
 
@@ -35,7 +35,7 @@ fn push_event_update(host: &Host, digit: u32) {
     push_from_neighbor(host, &sql);
 }
 
-fn open_store(host: &Host) -> DiskStore {
+pub fn open_store(host: &Host) -> DiskStore {
     let path = if host.remote.shares_store { "/store" } else { "/victim/.anabranch/store" };
     DiskStore::open(host.process.to_shared(), Path::new(path)).unwrap()
 }
@@ -141,8 +141,8 @@ fn sync_advances_the_mirror_once_its_daemon_has_fallen_behind() {
         victim.sync();
         find_mirror(&open_store(&host)).1
     };
-    assert_eq!((0..60).map(sync_commit).dedup().count(), 3);
-    assert_eq!(victim.query("SELECT view_count FROM issues"), "60, 60");
+    assert_eq!((0..260).map(sync_commit).dedup().count(), 2);
+    assert_eq!(victim.query("SELECT view_count FROM issues"), "260, 260");
     assert_eq!(victim.verify().unwrap().root_hash, host.get_remote_root());
 }
 

@@ -1,0 +1,119 @@
+//! Beside a fetch daemon, a sync keeps the entries of its reply in the clone, and does not advance the mirror.
+
+use anabranch_client::{PushOptions, Result};
+use anabranch_store::ChunkHash;
+
+use super::checker::Scenario;
+use super::host::{FAULTLESS_SEED, Host, INITIAL_SEED, NEIGHBOR, VICTIM};
+use super::tails::{open_store, start_remote};
+use super::{push_from_neighbor, upgrade_from_neighbor};
+use crate::support::{INCREMENT, Remote, TRACKER_ROWS, assert_converged, format_event_insert};
+
+/// It changes the base and the lineage of the rekey.
+const LATE_SQL: &str = "INSERT INTO events VALUES ('e3', 'a', 'late');
+    UPDATE events SET kind = 'edited' WHERE id = 'e1'; DELETE FROM events WHERE id = 'e2'";
+
+fn list_mirrors(host: &Host) -> Vec<(String, ChunkHash)> {
+    open_store(host).list_references("mirror-").unwrap()
+}
+
+fn sync_victim(host: &Host) -> Result<()> {
+    host.open_clone(VICTIM)?.try_sync().map(drop)
+}
+
+/// Returns the number of disk syncs in a sync of the victim, which must change no mirror.
+fn count_disk_syncs(host: &Host) -> u64 {
+    let (mirrors, host) = (list_mirrors(host), host.spawn_process());
+    sync_victim(&host).unwrap();
+    let sync_count = host.process.get_sync_count();
+    assert_eq!(list_mirrors(&host), mirrors);
+    let root_hash = host.open_clone(VICTIM).unwrap().verify().unwrap().root_hash;
+    assert_eq!(root_hash, host.get_remote_root());
+    sync_count
+}
+
+/// Returns a host whose victim has a commit, and whose mirror lacks `sql`.
+fn create_lagging_host<'a>(remote: &'a Remote, seed: u64, sql: &str) -> Host<'a> {
+    let host = Host::create(remote, seed, TRACKER_ROWS);
+    host.create_clone(VICTIM).unwrap().commit_sql(INCREMENT);
+    push_from_neighbor(&host, sql);
+    host
+}
+
+#[test]
+fn sync_with_many_short_entries_writes_only_the_state_file() {
+    let remote = start_remote(true);
+    let host = create_lagging_host(&remote, INITIAL_SEED, INCREMENT);
+    (0..50).for_each(|_| push_from_neighbor(&host, INCREMENT));
+    assert_eq!(count_disk_syncs(&host), 1);
+}
+
+#[test]
+fn reply_that_exceeds_the_state_file_goes_to_the_private_store_and_survives_every_fault() {
+    let remote = start_remote(true);
+    let prepare = |seed| create_lagging_host(&remote, seed, &format_event_insert(2000));
+    assert!(count_disk_syncs(&prepare(FAULTLESS_SEED)) > 1);
+    Scenario { prepare: &prepare, operation: &sync_victim }.assert_recovers();
+}
+
+#[test]
+fn reply_with_too_many_changes_advances_the_mirror() {
+    let remote = start_remote(true);
+    let host = create_lagging_host(&remote, INITIAL_SEED, &format_event_insert(3000));
+    (0..2).for_each(|it| push_from_neighbor(&host, &format!("UPDATE events SET kind = '{it}'")));
+    let mirrors = list_mirrors(&host);
+    sync_victim(&host).unwrap();
+    assert_ne!(list_mirrors(&host), mirrors);
+}
+
+#[test]
+fn sync_with_a_late_commit_of_another_clone_writes_only_the_state_file_and_survives_every_fault() {
+    let remote = start_remote(true);
+    let prepare = |seed| {
+        let host = Host::create(&remote, seed, TRACKER_ROWS);
+        let [victim, late] = [VICTIM, "/late"].map(|it| host.create_clone(it).unwrap());
+        late.commit_sql(LATE_SQL);
+        upgrade_from_neighbor(&host);
+        late.migrate_from_remote();
+        victim.migrate_from_remote();
+        victim.sync();
+        host.open_clone(NEIGHBOR).unwrap().sync();
+        victim.commit_sql(INCREMENT);
+        late.push(PushOptions::default()).unwrap();
+        host
+    };
+    assert_eq!(count_disk_syncs(&prepare(FAULTLESS_SEED)), 1);
+    Scenario { prepare: &prepare, operation: &sync_victim }.assert_recovers();
+}
+
+#[test]
+fn clone_whose_extension_has_a_late_commit_keeps_its_work_through_a_repair_and_an_upgrade() {
+    for deletes_store in [false, true] {
+        let remote = start_remote(true);
+        let [clone, late] = ["clone", "late"].map(|name| remote.create_clone(name));
+        late.commit_sql(LATE_SQL);
+        remote.upgrade_to(2);
+        late.migrate_from_remote();
+        clone.migrate_from_remote();
+        clone.sync();
+        late.push(PushOptions::default()).unwrap();
+        clone.sync();
+        clone.commit_sql("UPDATE events SET issue_id = 'b' WHERE kind = 'late'");
+        clone.run_sql("UPDATE events SET issue_id = 'c' WHERE kind = 'edited'");
+        let root_hash = clone.get_root();
+        drop((clone, late));
+        if deletes_store {
+            std::fs::remove_dir_all(remote.get_store_directory().unwrap()).unwrap();
+            remote.create_clone("new");
+        }
+        let clone = remote.open_clone("clone", remote.get_options());
+        assert_eq!(clone.verify().unwrap().root_hash, root_hash);
+        remote.upgrade_to(3);
+        clone.migrate_from_remote();
+        clone.commit_sql(INCREMENT);
+        clone.sync();
+        let rows = clone.query("SELECT kind, issue_id FROM events ORDER BY kind");
+        assert_eq!(rows, "edited|c, late|b");
+        assert_converged(&remote, &[&clone]);
+    }
+}

@@ -5,7 +5,7 @@ use anabranch_table::{ColumnType, Value};
 use super::parameters::{can_yield_operand, list_result_values};
 use super::postgresql::{
     check_compared_casts, check_json_condition, compare_json_values, convert_extracted_values,
-    refuse_extended, unify_extended, unify_time_literals,
+    format_alternative_dates, refuse_extended, unify_extended, unify_time_literals,
 };
 use super::{Inference, ValueType, unite_types};
 use crate::{
@@ -441,6 +441,7 @@ pub(crate) fn unify_alternatives(
         }
         _ => {}
     }
+    format_alternative_dates(inference, &mut values)?;
     Ok(unite_types(values.iter().map(|value| &**value)))
 }
 

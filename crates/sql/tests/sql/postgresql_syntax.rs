@@ -260,6 +260,32 @@ fn dates_and_extracted_fields_keep_their_text_in_migrations_and_views() {
 }
 
 #[test]
+fn date_that_is_an_alternative_to_text_is_stored_without_a_time() {
+    for (value, expected) in [
+        ("CASE id WHEN 1 THEN at::date ELSE t END", "2026-03-01; 2026-01-01"),
+        ("iif(id = 1, at::date, 'none')", "2026-03-01; none"),
+        ("iif(id = 1, at::date, $1)", "2026-03-01; 2026-02-02"),
+        ("coalesce(nullif(at::date, '2026-03-02'), t)", "2026-03-01; 2026-01-01"),
+        ("coalesce(iif(id = 1, at::date, NULL), m ->> 'done')", "2026-03-01; false"),
+        ("coalesce(at::date, t) || ''", "2026-03-01; 2026-03-02"),
+        ("(SELECT day FROM (SELECT coalesce(at::date, t) AS day))", "2026-03-01; 2026-03-02"),
+        ("(SELECT at::date UNION ALL SELECT t)", "2026-03-01; 2026-03-02"),
+        ("max(at::date, t::date)", "2026-03-01; 2026-03-02"),
+        ("coalesce(at::date, at)", "2026-03-01T00:00:00.000000Z; 2026-03-02T00:00:00.000000Z"),
+    ] {
+        let mut database = create_documents();
+        database.execute("UPDATE d SET t = '2026-01-01'");
+        let update = format!("UPDATE d SET t = {value} WHERE $1 <> '' RETURNING t");
+        assert_eq!(database.query_with(&update, &["2026-02-02".into()]), expected, "{value}");
+    }
+    let mut database = create_documents();
+    let error = database.get_error("UPDATE d SET t = max(t, at::date)").to_string();
+    assert!(error.contains("can be a date or text"), "{error}");
+    database.execute("UPDATE d SET at = coalesce(at::date, t)");
+    assert_eq!(database.query("SELECT count(*) FROM d WHERE at = at::date"), "2");
+}
+
+#[test]
 fn extracted_text_is_stored_unless_the_migration_was_applied_in_an_earlier_dialect() {
     const ROWS: &str = "SELECT group_concat(coalesce(t, 'NULL') ORDER BY id) FROM d";
     for (value, current, earlier) in [
@@ -270,6 +296,11 @@ fn extracted_text_is_stored_unless_the_migration_was_applied_in_an_earlier_diale
         ("jsonb_typeof((m ->> 'done')::jsonb)", "boolean,boolean", "number,number"),
         (
             "at::date",
+            "2026-03-01,2026-03-02",
+            "2026-03-01T00:00:00.000000Z,2026-03-02T00:00:00.000000Z",
+        ),
+        (
+            "coalesce(at::date, t)",
             "2026-03-01,2026-03-02",
             "2026-03-01T00:00:00.000000Z,2026-03-02T00:00:00.000000Z",
         ),

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A Python `date` that reaches a TEXT column through coalesce() or CASE is stored as 2026-03-01, as a direct one is, or is refused.
-# Cause: an expression that can yield a date or a text loses the type `date`, so the date is spelled as a timestamp.
 # CONTROL=1 passes the date's text.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import anabranch" 2>/dev/null || { echo "requires the package anabranch; set PYTHON"; exit 77; }

@@ -25,6 +25,7 @@ pub(crate) use json::{
     collate_json_values, convert_json_key, convert_json_position, convert_json_results,
 };
 pub(crate) use json_functions::JSON_OPERATORS;
+pub(super) use spelling::format_alternative_dates;
 pub(crate) use spelling::{convert_group_keys, convert_set_operands, convert_stored_value};
 pub(super) use times::infer_field_arithmetic;
 pub(crate) use times::{EXTRACT_FUNCTION, INTERVAL_TYPE};
@@ -58,7 +59,7 @@ impl TextRole {
     }
 
     /// Returns whether `->>` yields text in a stored value, a compound query, `nullif` and a cast to JSON, and
-    /// whether a date is stored in a TEXT column without a time.
+    /// whether a date has no time in a TEXT column and as an alternative to text.
     pub(crate) fn spells_values(self) -> bool {
         !matches!(self, Self::Untranslated | Self::Definition)
     }

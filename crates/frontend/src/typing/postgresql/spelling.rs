@@ -13,7 +13,7 @@ use crate::typing::parameters::{can_yield_operand, list_result_values};
 use crate::typing::{Inference, ValueType};
 use crate::{
     Arm, CHECK_CAST_FUNCTION, EXTRACTED_TEXT_CAST, Expression, ExpressionKind, Operator, Query,
-    Result, SubqueryKind,
+    Result, StatementError, SubqueryKind,
 };
 
 /// Returns whether `value` can be SQLite's value of `->>` on a JSON column, which is 1 for `true`.
@@ -80,14 +80,75 @@ pub(crate) fn convert_stored_value(
 ) -> Result<()> {
     inference.expect_type(value, column_type);
     match column_type {
-        ColumnType::Text
-            if value.value_type == ValueType::DATE && inference.role.spells_values() =>
-        {
-            format_implicit_text(value)
+        ColumnType::Text if inference.role.spells_values() && has_only_dates(value) => {
+            format_stored_dates(value)?;
+            require_extracted_text(inference, value)
         }
         ColumnType::Text | ColumnType::Json => require_extracted_text(inference, value),
         _ => Ok(()),
     }
+}
+
+/// Returns whether `value` is text that was normalized because it is an alternative to a time.
+fn is_normalized_text(value: &Expression) -> bool {
+    value.kind == ExpressionKind::Operation(Operator::Normalize(ColumnType::Timestamp))
+        && value.value_type.contains(ValueType::TEXT)
+}
+
+/// Returns whether `value` can yield a date, and no other time apart from normalized text.
+fn has_only_dates(value: &Expression) -> bool {
+    fn get_time_type(value: &Expression) -> ValueType {
+        let operands = value.operands.iter().enumerate();
+        let mut alternatives =
+            operands.filter(|(index, _)| can_yield_operand(value, *index)).peekable();
+        match alternatives.peek() {
+            Some(_) => alternatives.map(|(_, operand)| get_time_type(operand)).collect(),
+            None if is_normalized_text(value) => ValueType::empty(),
+            None => value.value_type & ValueType::TIMESTAMP,
+        }
+    }
+    value.value_type == ValueType::DATE || get_time_type(value) == ValueType::DATE
+}
+
+/// Makes `value`, which [has only dates](has_only_dates), yield them without a time, and text as it is.
+fn format_stored_dates(value: &mut Expression) -> Result<()> {
+    if value.value_type == ValueType::DATE {
+        return format_implicit_text(value);
+    }
+    if is_normalized_text(value) {
+        *value = value.operands.remove(0);
+    }
+    if !value.value_type.intersects(ValueType::TIMESTAMP) {
+        return Ok(());
+    }
+    let indexes = (0..value.operands.len()).filter(|&index| can_yield_operand(value, index));
+    let indexes: Vec<_> = indexes.collect();
+    // These calls select by the normalized values.
+    let is_selection = matches!(&value.kind, ExpressionKind::Call(call)
+        if matches!(call.name.as_str(), "greatest" | "least" | "max" | "min" | "nullif"));
+    if is_selection || indexes.is_empty() {
+        return Err(StatementError::Invalid(
+            "this value can be a date or text, and its TEXT column would get a time; cast each alternative with ::date, or each with ::text".into(),
+        ));
+    }
+    indexes.iter().try_for_each(|&index| format_stored_dates(&mut value.operands[index]))?;
+    value.value_type = indexes.iter().map(|&index| value.operands[index].value_type).collect();
+    Ok(())
+}
+
+/// Makes the dates among alternative `values` text if another one is, because the result then has no type `date`.
+pub(in crate::typing) fn format_alternative_dates(
+    inference: &Inference,
+    values: &mut [&mut Expression],
+) -> Result<()> {
+    let is_plain_text = |value: &&mut Expression| {
+        value.value_type & (ValueType::TEXT | ValueType::TIMESTAMP) == ValueType::TEXT
+    };
+    if !inference.role.spells_values() || !values.iter().any(is_plain_text) {
+        return Ok(());
+    }
+    let mut dates = values.iter_mut().filter(|value| value.value_type == ValueType::DATE);
+    dates.try_for_each(|value| format_implicit_text(value))
 }
 
 /// Converts the `values` of one result column of a compound query that compares its rows.

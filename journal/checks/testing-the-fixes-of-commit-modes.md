@@ -16,8 +16,8 @@ It found no bug that a fix had caused, and three that a fix had left:
 | Script | Bug |
 |---|---|
 | `remote/claim_ignores_pulled_commit_without_writes` | A claim that had read the log [was acknowledged](../bugs/fixed/claim-ignored-commit-without-writes.md) if its own clone got a commit without writes meanwhile. It is fixed |
-| `remote/claim_ignores_constraints_of_undone_write` | A claim that inserts a row and deletes it again is acknowledged, although the remote's rows would refuse the insert. The [decision](../decisions/reads-of-discarded-writes.md) names this limit. It is open |
-| `sql/python_date_in_coalesce_is_stored_with_time` | `SET day = coalesce(?, day)` stores a date in a `TEXT` column with a time, and so does `CASE`. A literal with `::date` has the same result. It is open |
+| `remote/claim_ignores_constraints_of_undone_write` | A claim that inserts a row and deletes it again is acknowledged, although the remote's rows would refuse the insert. The [decision](../decisions/reads-of-discarded-writes.md) named this limit. It was [fixed later](../bugs/fixed/claim-ignored-replaced-write.md) |
+| `sql/python_date_in_coalesce_is_stored_with_time` | `SET day = coalesce(?, day)` stores a date in a `TEXT` column with a time, and so does `CASE`. A literal with `::date` has the same result. It was [fixed later](../bugs/fixed/date-beside-text-got-time.md) |
 
 These runs found no other:
 

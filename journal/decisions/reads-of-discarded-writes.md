@@ -22,4 +22,4 @@ These reads count only for the guard. They reveal no cell, so a later write of t
 
 ## Limits
 
-Such a claim is also stale after a write to an unconstrained column of a discarded row. A write that the transaction undoes with another write is not covered.
+Such a claim is also stale after a write to an unconstrained column of a discarded row. A write that the transaction replaces by another has [a narrower rule](../bugs/fixed/claim-ignored-replaced-write.md).

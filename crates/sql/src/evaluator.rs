@@ -122,6 +122,17 @@ fn may_search_text(expression: &str) -> bool {
     words.any(|word| NAMES.iter().any(|name| word.eq_ignore_ascii_case(name)))
 }
 
+/// Returns the columns that each CHECK constraint of `table` reads.
+pub(crate) fn list_check_columns(table: &TableSchema) -> Result<Vec<Vec<ColumnId>>, SqlError> {
+    if table.checks.is_empty() {
+        return Ok(Vec::new());
+    }
+    use_evaluator(table, |evaluator| {
+        let list_columns = |query: &Query| query.info.reads.values().flatten().copied().collect();
+        Ok(evaluator.queries.iter().map(list_columns).collect())
+    })
+}
+
 /// Returns the approximate number of bytes that [`find_check_violations`] compares in the worst case,
 /// for the constraints whose time grows faster than the rows.
 pub fn estimate_check_cost(table: &TableSchema, changes: &[RowChange]) -> Result<u64, SqlError> {

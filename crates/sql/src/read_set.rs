@@ -187,6 +187,8 @@ pub struct ReadSet {
     pub has_read_log: bool,
     /// The scans by which queries have read the last primary key column of a table, if it is an integer.
     key_scans: BTreeMap<TableId, TableReads>,
+    /// For each column of a table with a CHECK constraint, the keys of the rows in which an update has changed it.
+    changed_keys: BTreeMap<(TableId, ColumnId), RangeSet>,
     /// The columns on which the rows that the client has received depend.
     pub(crate) returned_columns: BTreeSet<(TableId, ColumnId)>,
 }
@@ -224,6 +226,18 @@ impl ReadSet {
         (before, after): (Option<&Row>, Option<&Row>),
     ) {
         self.record_row_versions(table, key);
+        self.record_constraint_searches(schema, table, (before, after), true);
+    }
+
+    /// Records the searches for other rows that the constraints make when a row of `table` changes from
+    /// `before` to `after`. Those for its children are omitted unless `includes_children`.
+    pub(crate) fn record_constraint_searches(
+        &mut self,
+        schema: &Schema,
+        table: &TableSchema,
+        (before, after): (Option<&Row>, Option<&Row>),
+        includes_children: bool,
+    ) {
         let mut record_search = |row: Option<&Row>, own: &[ColumnId], other, columns: &[_]| {
             if table.has_changed_cells(own, before, after)
                 && let Some(cells) = row.and_then(|row| table.select_non_null_cells(own, row))
@@ -244,9 +258,35 @@ impl ReadSet {
         for key in &table.foreign_keys {
             record_search(after, &key.columns, key.parent_table, &key.parent_columns);
         }
-        for (child, key) in schema.list_references_to(table.id) {
+        for (child, key) in schema.list_references_to(table.id).filter(|_| includes_children) {
             record_search(before, &key.parent_columns, child.id, &key.columns);
         }
+    }
+
+    /// Records the columns that differ between `before` and `after`, two states of the row `key` of `table`.
+    pub(crate) fn record_changed_cells(
+        &mut self,
+        table: &TableSchema,
+        key: &Key,
+        (before, after): (&Row, &Row),
+    ) {
+        for (column, (old, new)) in table.columns.iter().zip(before.iter().zip(after)) {
+            if old != new {
+                let keys = self.changed_keys.entry((table.id, column.id)).or_default();
+                keys.add_range(KeyRange::from_encoded_prefix(key));
+            }
+        }
+    }
+
+    /// Returns whether [`Self::record_changed_cells`] may have recorded one of `columns` for the row `key`.
+    pub(crate) fn has_changed_cells(
+        &self,
+        table: TableId,
+        key: &Key,
+        columns: &[ColumnId],
+    ) -> bool {
+        let mut sets = columns.iter().filter_map(|&column| self.changed_keys.get(&(table, column)));
+        sets.any(|keys| keys.contains_key(key))
     }
 
     /// Must precede a rollback from `current` to `saved`. The client has learned that the writes in
@@ -322,6 +362,9 @@ impl ReadSet {
     pub(crate) fn merge(&mut self, other: Self) {
         self.has_read_log |= other.has_read_log;
         self.returned_columns.extend(other.returned_columns);
+        for (column, keys) in other.changed_keys {
+            self.changed_keys.entry(column).or_default().extend(keys.into_ranges());
+        }
         for (table, added) in other.key_scans {
             let reads = self.key_scans.entry(table).or_default();
             added.scans.into_iter().for_each(|scan| reads.add_scan(scan));

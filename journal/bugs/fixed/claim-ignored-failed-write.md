@@ -29,7 +29,7 @@ differ only in their counts of events. The excuses for a changed key went from 1
 ## Cost
 
 A failed statement reads one more row. A rollback to a savepoint reads up to 1,025 changed rows of each table. Statements that succeed record what they did before. This was not timed.
-A row that a transaction writes and then writes back without a savepoint still leaves its constraint checks unguarded.
+A row that a transaction writes and then writes back without a savepoint was [covered later](claim-ignored-replaced-write.md).
 
 ## Tests
 

@@ -482,6 +482,59 @@ fn claim_guards_the_constraints_of_a_write_that_fails_or_is_rolled_back() {
 }
 
 #[test]
+fn claim_guards_the_constraints_of_a_write_that_a_later_one_replaces() {
+    let schema = "CREATE TABLE teams (id INTEGER PRIMARY KEY, code TEXT UNIQUE, size INTEGER MERGE SUM,
+            capacity INTEGER, visits INTEGER MERGE SUM, CHECK (size <= capacity));
+        CREATE TABLE members (id INTEGER PRIMARY KEY, code TEXT REFERENCES teams (code), seat INTEGER,
+            UNIQUE (code, seat));
+        CREATE TABLE attempts (id INTEGER PRIMARY KEY)";
+    let rows = "INSERT INTO teams VALUES (1, 'a', 2, 5, 0), (2, 'b', 0, 5, 0);
+        INSERT INTO members VALUES (1, 'a', 1), (2, 'a', 2)";
+    let insert = ["INSERT INTO members VALUES (3, 'b', 3)", "DELETE FROM members WHERE seat = 3"];
+    let seat =
+        ["UPDATE members SET seat = 3 WHERE id = 1", "UPDATE members SET seat = 4 WHERE id = 1"];
+    let code =
+        ["UPDATE teams SET code = 'c' WHERE id = 2", "UPDATE teams SET code = 'b' WHERE id = 2"];
+    let grow = "UPDATE teams SET size = size + 2 WHERE id = 1";
+    let shrink = "UPDATE teams SET size = size - 2 WHERE id = 1";
+    let visit = "UPDATE teams SET visits = visits + 1 WHERE id = 1";
+    let increment = "UPDATE teams SET size = size + 1, visits = visits + 1 WHERE id = 1";
+    let unrelated =
+        "INSERT INTO teams VALUES (9, 'z', 0, 1, 0); INSERT INTO members VALUES (9, 'z', 9)";
+    for (writes, missed, is_stale) in [
+        (insert, "DELETE FROM teams WHERE id = 2", true),
+        (insert, unrelated, false),
+        (seat, "INSERT INTO members VALUES (3, 'a', 3)", true),
+        (seat, "INSERT INTO members VALUES (3, 'a', 5)", false),
+        (code, "INSERT INTO members VALUES (3, 'b', 3)", true),
+        (code, "INSERT INTO teams VALUES (3, 'c', 0, 1, 0)", true),
+        (code, unrelated, false),
+        ([grow, shrink], grow, true),
+        ([grow, shrink], "UPDATE teams SET capacity = 3 WHERE id = 1", true),
+        ([grow, shrink], visit, false),
+        ([visit, visit], increment, false),
+        ([visit, grow], increment, false),
+        ([grow, visit], increment, false),
+    ] {
+        let remote = Remote::start(&[schema], rows);
+        let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+        other.commit_sql(missed);
+        other.sync();
+        let mut connection = clone.connect_sql().unwrap();
+        for sql in ["BEGIN", writes[0], writes[1], "INSERT INTO attempts VALUES (1)"] {
+            connection.query(sql, &[]).unwrap();
+        }
+        match connection.commit_as_claim("claim") {
+            Err(Error::ClaimStale(_)) if is_stale => {}
+            Ok(_) if !is_stale => {}
+            result => panic!("{writes:?} after {missed}: {:?}", result.map(drop)),
+        }
+        assert_converged(&remote, &[&other, &clone]);
+        assert_eq!(other.query("SELECT count(*) FROM attempts"), if is_stale { "0" } else { "1" });
+    }
+}
+
+#[test]
 fn claim_that_counts_commits_is_stale_after_one_without_writes() {
     let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)";
     let remote = Remote::start(&[schema], "INSERT INTO t VALUES (1, 0), (2, 0)");

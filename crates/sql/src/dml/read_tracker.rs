@@ -12,6 +12,7 @@ use anabranch_table::{
 use anabranch_tree::NodeStore;
 
 use super::computed_keys::is_reference;
+use crate::evaluator::list_check_columns;
 use crate::sqlite::Context;
 use crate::{
     RangeSet, ReadColumns, ReadLog, ReadSet, Scan, SqlError, TableReads, Transaction, UnchangedRows,
@@ -226,9 +227,18 @@ impl<'a> ReadTracker<'a> {
             }
         }
         let written_keys = self.written_keys.tables.entry(table.id).or_default();
-        let is_written = written_keys.contains_key(key)
+        let is_written_by_statement = written_keys.contains_key(key);
+        let is_written = is_written_by_statement
             || earlier_reads.is_some_and(|it| it.written_keys.contains_key(key));
         written_keys.add_range(KeyRange::from_encoded_prefix(key));
+        if is_written {
+            self.record_replaced_write(table, key, (before, after), is_written_by_statement)?;
+        }
+        if let Some(rows) = before.zip(after).filter(|_| !table.checks.is_empty())
+            && let Some(reads) = &mut self.context.lock().scope.read_set
+        {
+            reads.record_changed_cells(table, key, rows);
+        }
         if let Some(unchanged) = &self.transaction.unchanged_rows
             && unchanged.rows.len() + self.unchanged_rows.len() <= UnchangedRows::MAX_COUNT
             && after.is_some()
@@ -250,6 +260,34 @@ impl<'a> ReadTracker<'a> {
             columns.extend(ids.filter(|id| !table.primary_key.contains(id)));
         }
         self.log_changed_reads(table, key, (before, after), columns);
+        Ok(())
+    }
+
+    /// Records what the constraints read for an earlier write of the transaction, whose result `before` is
+    /// replaced by `after`. The merge checks only the last state of the row `key`.
+    fn record_replaced_write(
+        &self,
+        table: &TableSchema,
+        key: &Key,
+        (before, after): (Option<&Row>, Option<&Row>),
+        is_same_statement: bool,
+    ) -> Result<(), SqlError> {
+        let checks = list_check_columns(table)?;
+        let Some(reads) = &mut self.context.lock().scope.read_set else { return Ok(()) };
+        // A key that one statement removes and restores, as `REPLACE` does, keeps its children.
+        let schema = &self.transaction.snapshot.schema;
+        reads.record_constraint_searches(schema, table, (after, before), !is_same_statement);
+        // A counter depends on its base only if a CHECK has accepted a value of it that is not the last.
+        let columns = checks.into_iter().filter(|columns| {
+            let mut all_reads = self.earlier_reads.into_iter().chain([&*reads]);
+            table.has_changed_cells(columns, before, after)
+                && all_reads.any(|it| it.has_changed_cells(table.id, key, columns))
+        });
+        let columns: BTreeSet<_> = columns.flatten().collect();
+        // The insert of a row that is deleted again has found its key free.
+        if !columns.is_empty() || after.is_none() {
+            reads.tables.entry(table.id).or_default().record_assignment(key, columns);
+        }
         Ok(())
     }
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A claim that inserts a row and deletes it again has learned that the row passes its constraints, so it is stale once that row would violate one.
-# Cause: the guard has the constraint checks of failed and rolled-back writes, and the merge checks only the net writes of a commit.
 # CONTROL=1 pulls before the claim.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT UNIQUE); CREATE TABLE offers (id INTEGER PRIMARY KEY, name TEXT)" "" a b

@@ -32,5 +32,18 @@ The commits to omit are found by their IDs in the feed, not by the clone's recor
 - A clone without commits beyond its last pull does no further work. Any other reads the feed until it has seen them all, which for an unpushed commit is to its end, before its first line.
   It reads that part a second time only if another commit precedes one of its own. This was not timed.
 - The entries do not record row changes for a bulk write, nor for a late commit in the newer version. If such a commit follows an unpulled one, `watch` asks for a pull. So does a difference of more than 100,000 rows.
-- A cursor does not carry the difference. A reader that resumes with `--since` between those first lines gets the remote's own lines from there on, including those of the clone's later commits.
-  Setting the cells of `after` still gives the remote's rows, but an insert can then name a row that the copy has.
+
+## Resuming
+
+At first a cursor was only a position, so a reader that restarted between those lines [got the clone's commits](../bugs/fixed/resumed-watch-repeats-own-commit.md). Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| Compute the difference again from the clone | The clone can have pulled or claimed since, and a cursor is valid with any clone |
+| Keep it in a file of the clone | `watch` does not change its clone, and the file could never be removed |
+| Refuse every cursor of those first lines | A reader that is stopped after an ordinary claim would have to read all rows again |
+| Name the omitted commits by their positions | After a restore of the remote, those positions have other commits |
+| **Put the remaining commits and changes into the cursor** | Kept. A commit is named by 8 bytes of its ID |
+
+That option had been rejected because its size has no bound. It has one now, and only a cursor beyond 8 KiB of encoded remainder is refused. The usual remainder is one ID, because a change
+that a line keeps as it is needs no replacement.

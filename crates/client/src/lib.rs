@@ -57,7 +57,9 @@ pub use anabranch_table::{ChainHash, ColumnType, RootHash, Row, SchemaVersion, V
 pub use anabranch_transfer::{DateOrder, Format, ImportOptions, ImportReport};
 
 pub use error::{Error, Result, VersionError};
-pub use feed::{Changes, FollowOptions, WatchOptions, WatchStart, WatchedCommit, Watcher};
+pub use feed::{
+    Changes, FollowOptions, WatchCursor, WatchOptions, WatchStart, WatchedCommit, Watcher,
+};
 pub use maintenance::{GarbageReport, VerifyReport};
 pub use merging::{
     AcceptedLoss, ConflictPolicy, ConflictReport, ListedWrite, MergeReport, NamedRow,

@@ -35,13 +35,13 @@ impl Watcher {
     /// Returns the fields of `anabranch.Commit`, if a commit has been received.
     fn take_commit<'py>(&self, python: Python<'py>) -> PyResult<Option<Bound<'py, PyTuple>>> {
         let commit = self.0.try_lock().and_then(|mut watcher| watcher.take_commit());
-        let Some(WatchedCommit { info, remote_schema_version, changes }) = commit else {
+        let Some(WatchedCommit { info, cursor, remote_schema_version, changes }) = commit else {
             return Ok(None);
         };
         // An author's clock beyond the range of `datetime` must not stop the feed.
         let time = convert_value(python, &Value::Timestamp(info.time))
             .or_else(|_| convert_value(python, &Value::Timestamp(0)))?;
-        let (cursor, id) = (info.cursor.to_string(), info.id.to_string());
+        let (cursor, id) = (cursor.to_string(), info.id.to_string());
         let (version, remote_version) = (info.schema_version.0, remote_schema_version.0);
         (
             cursor,

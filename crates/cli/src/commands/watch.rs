@@ -134,10 +134,10 @@ impl LinePrinter<'_> {
     }
 
     fn print_commit(&mut self, commit: WatchedCommit) -> Result<()> {
-        let WatchedCommit { info, remote_schema_version, mut changes } = commit;
+        let WatchedCommit { info, cursor, remote_schema_version, mut changes } = commit;
         let mut start = Vec::new();
         let fields = serde_json::json!({
-            "cursor": info.cursor.to_string(),
+            "cursor": cursor.to_string(),
             "id": info.id.to_string(),
             "message": info.message,
             "author": info.author,

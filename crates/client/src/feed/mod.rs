@@ -2,11 +2,13 @@
 //!
 //! The remote lists the changes, so a watcher needs neither the clone's rows nor its schema version.
 
+mod cursor;
 mod following;
 mod overlap;
 mod waiting;
 mod watcher;
 
+pub use self::cursor::WatchCursor;
 pub use self::following::FollowOptions;
 pub(crate) use self::following::keep_pulled;
 pub(crate) use self::waiting::{pull_after_waiting, wait_for_commit};

@@ -4,7 +4,7 @@
 //! in the lines before them lack their writes, so those lines are adjusted until they lead from the clone's rows to the
 //! remote's. See `journal/decisions/start-of-the-feed.md`.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
@@ -12,6 +12,7 @@ use anabranch_history::{CommitId, Entry, RowDelta};
 use anabranch_protocol::{Cursor, FeedCommit, FeedRequest};
 use anabranch_table::{RowId, Schema, TableSchema};
 use anabranch_tree::Direction;
+use serde::{Deserialize, Serialize};
 
 use super::watcher::{Changes, FeedSource};
 use crate::storage::Workspace;
@@ -23,13 +24,20 @@ const MAX_ROW_COUNT: usize = 100_000;
 /// Replaces the changes of rows in one line. `None` removes a change.
 pub(super) type Replacements = BTreeMap<RowId, Option<RowDelta>>;
 
-/// How the feed of a clone differs from the remote's.
-#[derive(Default)]
+/// The start of a commit's ID, which keeps a cursor short.
+pub(super) type ShortId = [u8; 8];
+
+pub(super) fn shorten_id(id: CommitId) -> ShortId {
+    std::array::from_fn(|index| id.0[index])
+}
+
+/// How the feed of a clone differs from the remote's. Cursors contain its encoding, and do not expire.
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Overlap {
     /// The commits that the clone has, and that the remote has acknowledged after its last pull.
-    pub known_commits: HashSet<CommitId>,
+    pub known_commits: BTreeSet<ShortId>,
     /// For the lines of the other commits.
-    pub replacements: HashMap<CommitId, Replacements>,
+    pub replacements: BTreeMap<ShortId, Replacements>,
 }
 
 /// A row that differs between the remote and the reader's copy at some line.
@@ -38,7 +46,7 @@ struct DivergentRow {
     /// Leads from the remote's row to that of the copy.
     difference: Option<RowDelta>,
     /// The last line that lists the row, and its change there.
-    last_change: Option<(CommitId, Option<RowDelta>)>,
+    last_change: Option<(ShortId, Option<RowDelta>)>,
 }
 
 /// Compares the commits after the last pull of `workspace` with those of the remote.
@@ -65,7 +73,7 @@ pub(super) fn find_overlap(workspace: &Workspace, source: &Arc<FeedSource>) -> R
         let index = commit.info.cursor.entry.index;
         match local_commits.remove(&commit.info.id) {
             Some(local_index) => {
-                overlap.known_commits.insert(commit.info.id);
+                overlap.known_commits.insert(shorten_id(commit.info.id));
                 (end_index, local_end_index) = (index, local_end_index.max(local_index));
             }
             None => first_other_index = first_other_index.min(index),
@@ -77,7 +85,7 @@ pub(super) fn find_overlap(workspace: &Workspace, source: &Arc<FeedSource>) -> R
     }
 
     let schema = workspace.get_history().get_schema(head, head.get_version())?;
-    let mut adjuster = Adjuster { schema: &schema, rows: BTreeMap::new(), lines: HashMap::new() };
+    let mut adjuster = Adjuster { schema: &schema, rows: BTreeMap::new(), lines: BTreeMap::new() };
     let (mut has_commits, table_name) = (false, source.get_table_name());
     for entry in read_entries()?.take((local_end_index - published.index) as usize) {
         let entry = entry?;
@@ -90,7 +98,7 @@ pub(super) fn find_overlap(workspace: &Workspace, source: &Arc<FeedSource>) -> R
     }
     let mut last_line = None;
     visit_commits(source, published.into(), |commit, line_schema| {
-        let (id, index) = (commit.info.id, commit.info.cursor.entry.index);
+        let (id, index) = (shorten_id(commit.info.id), commit.info.cursor.entry.index);
         // A reader takes the rows again when the version changes.
         if index <= end_index && line_schema.version == schema.version {
             let line = (!overlap.known_commits.contains(&id)).then_some(id);
@@ -145,7 +153,7 @@ fn create_refusal(cause: &str) -> Error {
 struct Adjuster<'a> {
     schema: &'a Schema,
     rows: BTreeMap<RowId, DivergentRow>,
-    lines: HashMap<CommitId, Replacements>,
+    lines: BTreeMap<ShortId, Replacements>,
 }
 
 impl Adjuster<'_> {
@@ -166,7 +174,7 @@ impl Adjuster<'_> {
         &mut self,
         row: RowId,
         change: RowDelta,
-        line: Option<CommitId>,
+        line: Option<ShortId>,
     ) -> Result<()> {
         if line.is_some() && !self.rows.contains_key(&row) {
             return Ok(());
@@ -182,11 +190,14 @@ impl Adjuster<'_> {
             }
             (_, _, change) => (None, Some(change)),
         };
+        let is_adjusted = withheld.is_some();
         let undo = withheld.map(RowDelta::invert);
         state.difference = compose_deltas(table, &row, undo, state.difference.take())?;
         if let Some(line) = line {
             state.last_change = Some((line, listed.clone()));
-            self.lines.entry(line).or_default().insert(row, listed);
+            if is_adjusted {
+                self.lines.entry(line).or_default().insert(row, listed);
+            }
         }
         Ok(())
     }
@@ -199,7 +210,7 @@ impl Adjuster<'_> {
     }
 
     /// Adds what still differs in a row to the last line that lists it, or else to `last_line`.
-    fn finish(mut self, last_line: Option<CommitId>) -> Result<HashMap<CommitId, Replacements>> {
+    fn finish(mut self, last_line: Option<ShortId>) -> Result<BTreeMap<ShortId, Replacements>> {
         for (row, DivergentRow { difference, last_change }) in self.rows {
             let last_change = last_change.or(last_line.map(|line| (line, None)));
             if let (Some(difference), Some((line, listed))) = (difference, last_change) {

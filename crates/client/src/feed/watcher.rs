@@ -13,22 +13,23 @@ use anabranch_protocol::{
 };
 use anabranch_table::{RowId, Schema, SchemaVersion};
 
-use super::overlap::{Overlap, Replacements, find_overlap};
+use super::cursor::{WatchCursor, encode_suffix};
+use super::overlap::{Overlap, Replacements, find_overlap, shorten_id};
 use crate::connections::ConnectionCache;
 use crate::remote::open_client;
 use crate::storage::CloneStorage;
 use crate::{Error, Result, RowDifference};
 
 /// Where a [`Watcher`] starts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum WatchStart {
     /// With the commits that the clone lacks, so that nothing lies between its rows and the feed.
     #[default]
     Clone,
     /// After the commits that the remote has acknowledged so far.
     Now,
-    /// After this position. [`Cursor::default`] precedes the first commit.
-    After(Cursor),
+    /// After this position. [`WatchCursor::default`] precedes the first commit.
+    After(WatchCursor),
 }
 
 impl FromStr for WatchStart {
@@ -38,14 +39,14 @@ impl FromStr for WatchStart {
     fn from_str(text: &str) -> Result<Self> {
         Ok(match text {
             "now" => Self::Now,
-            "start" => Self::After(Cursor::default()),
+            "start" => Self::After(WatchCursor::default()),
             cursor => Self::After(cursor.parse()?),
         })
     }
 }
 
 /// The settings of [`crate::Repository::watch`].
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct WatchOptions<'a> {
     /// The remote, or else the default one.
     pub remote: Option<&'a str>,
@@ -88,18 +89,22 @@ impl FeedSource {
 pub struct Watcher {
     source: Arc<FeedSource>,
     /// The position after the last commit that was returned or skipped.
-    cursor: Cursor,
-    /// The commits that were received and not yet returned, and the position after their page.
+    cursor: WatchCursor,
+    /// The commits that were received and not yet returned, and the position after their page. The first
+    /// is none that the feed omits.
     pending: VecDeque<FeedCommit>,
     page_cursor: Cursor,
     schema: Arc<Schema>,
+    /// The part of the overlap that follows `cursor`.
     overlap: Overlap,
 }
 
 /// A commit that the remote has acknowledged.
 pub struct WatchedCommit {
-    /// The commit, and the cursor that continues after it.
+    /// The commit, and its position in the remote's log.
     pub info: FeedCommitInfo,
+    /// The cursor that continues after it.
+    pub cursor: WatchCursor,
     /// The remote's version when it accepted the commit. The changes are of this version.
     pub remote_schema_version: SchemaVersion,
     /// The rows that the commit changed on the remote.
@@ -127,10 +132,10 @@ pub(crate) fn start_watcher(
 ) -> Result<Watcher> {
     let workspace = storage.load_workspace()?;
     let remote = connections.get_remote_branch(&workspace, options.remote)?;
-    let cursor = match options.start {
+    let cursor = match &options.start {
         WatchStart::Clone => Some(workspace.state.branch.published.into()),
         WatchStart::Now => None,
-        WatchStart::After(cursor) => Some(cursor),
+        WatchStart::After(cursor) => Some(cursor.position),
     };
     let source = Arc::new(FeedSource {
         // A client of its own, without the leader's address, spreads watchers over the nodes.
@@ -143,11 +148,12 @@ pub(crate) fn start_watcher(
     let cursor = cursor.unwrap_or(page.cursor);
     let overlap = match options.start {
         WatchStart::Clone => find_overlap(&workspace, &source)?,
-        _ => Overlap::default(),
+        WatchStart::Now => Overlap::default(),
+        WatchStart::After(cursor) => cursor.decode_overlap()?,
     };
     let mut watcher = Watcher {
         source,
-        cursor,
+        cursor: WatchCursor { position: cursor, suffix: encode_suffix(&overlap) },
         pending: VecDeque::new(),
         page_cursor: cursor,
         schema: Arc::default(),
@@ -167,13 +173,13 @@ impl Watcher {
     pub fn receive_commits(&mut self, timeout: Duration) -> Result<bool> {
         let (start_time, mut is_at_end) = (Instant::now(), false);
         while self.pending.is_empty() {
-            self.cursor = self.page_cursor;
+            self.cursor.position = self.page_cursor;
             let max_wait = timeout.saturating_sub(start_time.elapsed());
             if is_at_end && max_wait.is_zero() {
                 return Ok(false);
             }
             let page = self.source.read_page(FeedRequest {
-                cursor: Some(self.cursor),
+                cursor: Some(self.page_cursor),
                 known_version: Some(self.schema.version),
                 max_wait,
                 ..FeedRequest::default()
@@ -188,16 +194,26 @@ impl Watcher {
     pub fn take_commit(&mut self) -> Option<WatchedCommit> {
         let commit = self.pending.pop_front()?;
         let info = commit.info.clone();
-        self.cursor = info.cursor;
-        let replacements = self.overlap.replacements.remove(&info.id).unwrap_or_default();
+        self.cursor.position = info.cursor;
+        let replacements = self.overlap.replacements.remove(&shorten_id(info.id));
+        if self.skip_known_commits() || replacements.is_some() {
+            self.cursor.suffix = encode_suffix(&self.overlap);
+        }
+        let mut replacements = replacements.unwrap_or_default();
+        // The cursor can be that of a watcher of all tables.
+        if let Some(name) = self.source.get_table_name() {
+            let table = self.schema.find_table(name).map(|table| table.id);
+            replacements.retain(|row, _| Some(row.table) == table);
+        }
         let changes = Changes::new(&self.source, &self.schema, commit, replacements);
-        Some(WatchedCommit { info, remote_schema_version: self.schema.version, changes })
+        let (cursor, remote_schema_version) = (self.get_cursor(), self.schema.version);
+        Some(WatchedCommit { info, cursor, remote_schema_version, changes })
     }
 
     /// Returns the position from which another watcher would return the same commits as this one.
     /// With a table, it also moves past the commits that are not listed.
-    pub fn get_cursor(&self) -> Cursor {
-        self.cursor
+    pub fn get_cursor(&self) -> WatchCursor {
+        self.cursor.clone()
     }
 
     /// Returns whether [`Self::wait_for_commit`] will return a commit without a request.
@@ -205,9 +221,23 @@ impl Watcher {
         !self.pending.is_empty()
     }
 
+    /// Moves past the next commits that the feed omits, and returns whether there were any.
+    fn skip_known_commits(&mut self) -> bool {
+        let count = self.pending.len();
+        while let Some(commit) = self
+            .pending
+            .pop_front_if(|it| self.overlap.known_commits.remove(&shorten_id(it.info.id)))
+        {
+            self.cursor.position = commit.info.cursor;
+        }
+        self.pending.len() < count
+    }
+
     fn add_page(&mut self, page: FeedPage) {
-        let commits = page.commits.into_iter();
-        self.pending.extend(commits.filter(|it| !self.overlap.known_commits.remove(&it.info.id)));
+        self.pending.extend(page.commits);
+        if self.skip_known_commits() {
+            self.cursor.suffix = encode_suffix(&self.overlap);
+        }
         self.page_cursor = page.cursor;
         if let Some(schema) = page.schema {
             self.schema = schema;

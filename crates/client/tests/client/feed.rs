@@ -71,7 +71,10 @@ impl Replica {
 
     /// Returns the IDs of the commits.
     fn apply(&mut self, watcher: &mut Watcher) -> Vec<CommitId> {
-        let commits = read_commits(watcher);
+        self.apply_commits(&read_commits(watcher))
+    }
+
+    fn apply_commits(&mut self, commits: &[WatchedCommit]) -> Vec<CommitId> {
         for change in commits.iter().flat_map(|it| it.changes.clone()).map(Result::unwrap) {
             let id = (change.table.clone(), change.key[0].1.to_string());
             match (&change.before, change.after.clone()) {
@@ -114,7 +117,7 @@ fn each_commit_of_one_push_has_its_own_changes_and_cursor() {
     for (index, commit) in
         read_commits(&mut watch(&reader, WatchStart::Clone, None)).iter().enumerate()
     {
-        let start = commit.info.cursor.to_string().parse().unwrap();
+        let start = commit.cursor.to_string().parse().unwrap();
         assert_eq!(read_ids(&mut watch(&reader, start, None)), ids[index + 1..]);
     }
     assert_eq!(read_ids(&mut watch(&reader, WatchStart::Now, None)), []);
@@ -170,10 +173,20 @@ fn default_start_leads_from_the_rows_of_a_clone_with_unpulled_commits_to_those_o
         for table in [None, Some("issues")] {
             let (mut replica, mut expected) = (Replica::read(&reader), Replica::read(&other));
             replica.apply(&mut watch(&reader, WatchStart::Clone, table));
-            for rows in [&mut replica, &mut expected] {
+            // This reader restarts before each line, with a clone that has pulled everything.
+            let mut resumed = Replica::read(&reader);
+            let mut cursor = watch(&reader, WatchStart::Clone, table).get_cursor().to_string();
+            while let Some(commit) =
+                read_commits(&mut watch(&other, cursor.parse().unwrap(), table)).into_iter().next()
+            {
+                cursor = commit.cursor.to_string();
+                resumed.apply_commits(&[commit]);
+            }
+            for rows in [&mut replica, &mut resumed, &mut expected] {
                 rows.0.retain(|(name, _), _| table.is_none_or(|table| table == name));
             }
             assert_eq!(replica, expected, "seed {seed}");
+            assert_eq!(resumed, expected, "seed {seed}");
         }
     }
     assert!(adjusted_count > 20, "{adjusted_count}");
@@ -191,6 +204,30 @@ fn default_start_adjusts_a_line_of_several_pages() {
     let mut replica = Replica::read(&reader);
     assert_eq!(replica.apply(&mut watch(&reader, WatchStart::Clone, None)).len(), 1);
     assert!(replica == Replica::read(&other));
+}
+
+#[test]
+fn cursor_is_refused_only_while_its_adjusted_rows_exceed_the_limit() {
+    let remote = start_remote();
+    let [reader, other] = ["reader", "other"].map(|name| remote.create_clone(name));
+    let insert = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000)
+        INSERT INTO issues (id) SELECT i FROM n";
+    other.commit_sql(insert);
+    other.sync();
+    reader.sync();
+    let increment = "UPDATE issues SET view_count = view_count + 1";
+    for sql in ["INSERT INTO comments VALUES ('c', 'a')", increment] {
+        other.commit_sql(sql);
+        other.sync();
+    }
+    reader.commit_sql(increment);
+    reader.push(PushOptions::default()).unwrap();
+    let commits = read_commits(&mut watch(&reader, WatchStart::Clone, None));
+    let start = commits[0].cursor.to_string().parse().unwrap();
+    let result = reader.watch(WatchOptions { start, ..WatchOptions::default() });
+    assert_fails(result.map(drop), ErrorCode::Limit);
+    let start = commits[1].cursor.to_string().parse().unwrap();
+    assert_eq!(read_ids(&mut watch(&reader, start, None)), []);
 }
 
 #[test]
@@ -353,19 +390,22 @@ fn cursor_of_another_history_is_refused() {
     let [remote, other_remote] = [start_remote(), start_remote()];
     let cursor = watch(&other_remote.create_clone("other"), WatchStart::Now, None).get_cursor();
     let clone = remote.create_clone("reader");
-    let own = watch(&clone, WatchStart::Now, None).get_cursor();
+    let own = watch(&clone, WatchStart::Now, None).get_cursor().position;
     let start = |cursor| {
         clone.watch(WatchOptions { start: WatchStart::After(cursor), ..Default::default() })
     };
     let error = start(cursor).map(drop).unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::HistoryMismatch);
     assert!(error.to_string().starts_with("the cursor belongs to another history"), "{error}");
-    assert_fails(start(Cursor { remaining_count: 9, ..own }).map(drop), ErrorCode::Usage);
+    assert_fails(start(Cursor { remaining_count: 9, ..own }.into()).map(drop), ErrorCode::Usage);
     assert_fails(
-        start(Cursor { remaining_count: 1, ..Cursor::default() }).map(drop),
+        start(Cursor { remaining_count: 1, ..Cursor::default() }.into()).map(drop),
         ErrorCode::Usage,
     );
     assert_fails("1-0-abc".parse::<WatchStart>(), ErrorCode::Usage);
+    for suffix in ["", "0", "01", "0101ab", "xy"] {
+        assert_fails(start(format!("{own}.{suffix}").parse().unwrap()).map(drop), ErrorCode::Usage);
+    }
 }
 
 fn generate_statement(random: &mut StdRng) -> String {
@@ -455,7 +495,7 @@ fn watchers_miss_and_repeat_nothing_while_each_node_stops() {
                 Some(commit) => {
                     ids.push(commit.info.id);
                     if is_restarting {
-                        watcher = watch(&reader, WatchStart::After(commit.info.cursor), None);
+                        watcher = watch(&reader, WatchStart::After(commit.cursor), None);
                     }
                 }
                 None if was_done => return ids,

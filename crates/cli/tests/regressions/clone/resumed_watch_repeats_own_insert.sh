@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The clone's rows plus the lines of `watch` have each insert once, also if the reader restarts with the cursor of a line.
-# Cause: the cursor lacks the commits that the clone had after its last pull, so `--since` lists them.
 # CONTROL=1 reads both lines without a restart.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE events (id INTEGER PRIMARY KEY)" "" a b

@@ -26,7 +26,7 @@ A model that had written none of them tried a release build of `86ec45c4` for ab
 | `migration/deleted_uncommitted_child_blocks_migration` | 2, new | [Fixed](../bugs/fixed/stashed-row-blocks-migration.md) |
 | `merge/undone_edit_around_cascade_conflicts` | 3, new | [Fixed](../bugs/fixed/undone-edit-around-cascade-conflicts.md) |
 | `merge/difference_of_counts_stops_equal_seeds` | 3, new | [Fixed](../bugs/fixed/difference-of-counts-stops-seeds.md) |
-| `sql/key_from_query_before_table_rebuild_loses_insert`, `sql/key_from_query_on_full_disk_loses_insert` | 2, missed by the fix | [Open](../bugs/open/numbering-record-is-missing.md) |
+| `sql/key_from_query_before_table_rebuild_loses_insert`, `sql/key_from_query_on_full_disk_loses_insert` | 2, missed by the fix | [Fixed later](../bugs/fixed/numbering-record-was-missing.md) |
 | `migration/edits_before_cascade_become_undeliverable` | 3, new | [Open](../bugs/open/stashed-edits-stay-at-retired-version.md) |
 | `migration/parent_of_kept_branch_doubles_replayed_increment` | 3, older | [Fixed](../bugs/fixed/kept-branch-doubles-replayed-commits.md) |
 

@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
 use anabranch_store::{ChunkHash, GcOptions, GcReport, StoreError};
+use anabranch_tree::list_retained_chunks;
 
 use crate::builds::Builds;
 use crate::cluster_handle::{ClusterHandle, RetainedRoots};
 use crate::error::{Result, ServerError};
 use crate::metrics::Metrics;
+use crate::state::DatabaseReference;
 use crate::state_store::StateStore;
 use crate::storage::Storage;
 use crate::task::{StopSignal, run_blocking};
@@ -61,7 +63,7 @@ impl GarbageCollector {
             }
             let is_due = |collector: &Self| {
                 let disk = collector.storage.get_disk();
-                Ok(collector.cluster.is_serving() && disk.should_collect_garbage()?)
+                Ok(collector.may_collect() && disk.should_collect_garbage()?)
             };
             if report_failure(run_blocking(&self, is_due).await) == Some(true) {
                 idle_time = Instant::now();
@@ -75,6 +77,12 @@ impl GarbageCollector {
                 });
             }
         }
+    }
+
+    /// A node that is catching up keeps the chunks of interrupted copies, unless it needs their space to go on.
+    fn may_collect(&self) -> bool {
+        let is_state_loaded = self.states.get_applied().generation > 0;
+        self.cluster.is_serving() || is_state_loaded && self.storage.require_free_space().is_err()
     }
 
     /// Retiring a version or deleting a branch shrinks the live size without growing the store.
@@ -144,8 +152,8 @@ impl GarbageCollector {
         Ok(report)
     }
 
-    /// Writes what is in memory, so that the collector can trace it. Trees move from builds and
-    /// leases into states, and are read in that order.
+    /// Writes nothing, so that it also succeeds on a full disk. Trees move from builds and leases into
+    /// states, and are read in that order.
     fn list_live_roots(&self) -> Result<Vec<ChunkHash>> {
         let mut runs = self.builds.list_runs();
         let mut roots = self.storage.leases.list_roots();
@@ -153,10 +161,11 @@ impl GarbageCollector {
         let (states, staged_runs) = self.states.list_live_states();
         runs.extend(staged_runs);
         for state in states {
-            roots.extend(self.storage.persist_state_trees(&state)?);
+            roots.extend(list_retained_chunks(self.storage.get_nodes(), &*state));
+            roots.extend(state.suspended.values().map(DatabaseReference::get_root));
         }
         for run in &runs {
-            roots.extend(self.storage.persist_trees(run)?);
+            roots.extend(list_retained_chunks(self.storage.get_nodes(), run));
         }
         let RetainedRoots { checkpoints, dependencies } = self.cluster.list_retained_roots()?;
         roots.extend(checkpoints.into_iter().chain(dependencies));

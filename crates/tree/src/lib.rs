@@ -26,6 +26,7 @@ mod parallel;
 mod paths;
 mod preload;
 mod read_ahead;
+mod retention;
 mod traversal_store;
 mod tree;
 mod validate;
@@ -45,5 +46,6 @@ pub use node::{ChunkKind, MAX_KEY_LENGTH, MAX_VALUE_LENGTH, classify_chunk, coun
 pub use node_store::{NodeStore, VisitTrees, persist_trees};
 pub use paths::{PathCollector, PathQuery, PathTarget};
 pub use preload::Preloader;
+pub use retention::list_retained_chunks;
 pub use traversal_store::TraversalStore;
 pub use tree::{KeyRange, Tree};

@@ -109,3 +109,34 @@ fn write_through_gives_the_same_tree_and_keeps_little_in_memory() {
     let stored = store_tree(&nodes, &edited);
     assert_eq!(read_model(&NodeStore::new(store), &stored), read_model(&nodes, &expected));
 }
+
+#[test]
+fn retained_chunks_reach_all_that_unwritten_trees_need() {
+    for is_deferred in [false, true] {
+        let store = Arc::new(CountingStore::default());
+        let nodes = NodeStore::new(store.clone());
+        let (model, tree) = create_memory_tree(&nodes);
+        let stored = LayeredTree::from(store_tree(&nodes, &tree));
+        let scope = anabranch_tree::DeltaScope::Private;
+        let editor = if is_deferred { nodes.with_deferred_edits(scope) } else { nodes.clone() };
+        let edit = Edit::put(model.keys().nth(100).unwrap().clone(), "changed");
+        let edited = stored.apply(&editor, &[edit]).unwrap();
+        store.take_write_count();
+        let mut pending = anabranch_tree::list_retained_chunks(&nodes, &edited);
+        assert_eq!(store.take_write_count(), 0);
+
+        let collected = Arc::new(anabranch_store::MemoryStore::default());
+        while let Some(hash) = pending.pop() {
+            let Some(chunk) = store.memory.find_chunk(&hash) else { continue };
+            pending.extend(chunk.references());
+            collected.put_chunks(&[chunk]).unwrap();
+        }
+        let old_hashes = Vec::from_iter(store.memory.list_chunks().iter().map(Chunk::hash));
+        persist_trees(&nodes, [&edited]).unwrap();
+        let mut pending = edited.list_references();
+        while let Some(hash) = pending.pop() {
+            assert!(!old_hashes.contains(&hash) || collected.find_chunk(&hash).is_some());
+            pending.extend(store.memory.get_chunk(&hash).unwrap().references());
+        }
+    }
+}

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A node that starts on a disk without any free space frees the versions that it has retired, and then accepts bulk pushes.
-# Cause: a node collects only while it serves, and the collector writes the trees that are in memory before it traces them.
 [ -n "${IS_IN_MOUNT_NAMESPACE:-}" ] || { unshare -rm true || exit 77; IS_IN_MOUNT_NAMESPACE=1 exec unshare -rm bash "$0"; }
 . "$(dirname "$0")/../common.sh"
 require_idle_machine

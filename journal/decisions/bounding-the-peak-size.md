@@ -68,7 +68,6 @@ The medians of the writes and of the CPU time rise by 4% and 3%. The medians of 
 
 ## What remains
 
-- The restarted node exceeds the limit in two of three runs. [Its scrub keeps an old state](../bugs/open/scrub-keeps-old-state.md), which is the likely cause.
+- The restarted node exceeds the limit in two of three runs. [Its scrub kept an old state](../bugs/fixed/scrub-keeps-old-state.md), which is the likely cause. The runs were not repeated after that fix.
 - A node still holds the removed segments of the last 20 s, here up to 0.7 GB. That amount follows the rate of writes and not the size of the store.
-- Each of a node's three scans of the roots writes the trees that are in memory, which is also why [a completely full node](../bugs/open/full-node-cannot-collect.md) does not collect.
 - With ample space, evenly spread garbage can still reach 43% of the live size. Leases count as live, and a collector on a throttled disk gets no more priority when it falls behind.

@@ -7,6 +7,7 @@
 //!
 //! Whatever remains is reported, fails only the requests that need it, and is asked for again.
 
+mod inspection;
 mod recovery;
 mod replacement;
 mod scrubber;

@@ -1,5 +1,6 @@
 //! Scrubs a running node's state, at a bounded rate.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -7,9 +8,11 @@ use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::WriteIndex;
-use anabranch_store::{ChunkHash, ChunkStore, InventoryStatus, StoreError};
+use anabranch_protocol::LeaseId;
+use anabranch_store::{ChunkHash, ChunkStore, DiskStore, InventoryStatus, StoreError};
 use parking_lot::Mutex;
 
+use super::inspection::{InspectedStore, MAX_BATCH_LENGTH, find_damaged_chunk};
 use crate::cluster_handle::ClusterHandle;
 use crate::error::Result;
 use crate::metrics::Metrics;
@@ -22,6 +25,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 /// How many times faster a scrub reads after a sign of damage.
 const REQUESTED_RATE_FACTOR: u32 = 10;
+/// The same while a routine scrub lists its next batch, during which it keeps a state from collection.
+const LISTING_RATE_FACTOR: u32 = 50;
 
 pub(crate) struct Scrubber {
     pub cluster: Arc<ClusterHandle>,
@@ -62,20 +67,12 @@ impl Scrubber {
             // The state is not loaded yet, so its roots are unknown.
             return Err(StoreError::Cancelled.into());
         }
-        let list_roots = || {
-            let mut roots = storage.persist_state_trees(&self.states.get_applied())?;
-            // A routine scrub would take a dependency that is still being copied for a lost one.
-            if is_requested {
-                roots.extend(self.cluster.list_retained_roots()?.dependencies);
-            }
-            Ok(roots)
-        };
         let generation = initial_state.generation;
         drop(initial_state);
-        let mut lost_chunks = self.run_paced_scrub(is_requested, &list_roots)?;
-        if !lost_chunks.is_empty() && self.rebuild_damaged_indexes()? {
-            lost_chunks = self.run_paced_scrub(true, &list_roots)?;
-        }
+        let lost_chunks = match is_requested {
+            true => self.repair_state()?,
+            false => self.inspect_state().map(|()| BTreeSet::new())?,
+        };
         // A file that was lost meanwhile may have held chunks that this scrub had already read.
         storage.repair_lost_files()?;
         let (disk, node) = (storage.get_disk(), self.cluster.get_node()?);
@@ -114,35 +111,56 @@ impl Scrubber {
         Ok(())
     }
 
-    /// Scrubs the result of `list_roots` at the configured rate. A request ends a routine scrub.
+    /// Repairs the current state and the dependencies of the log, and returns the chunks that no peer has.
+    fn repair_state(&self) -> Result<BTreeSet<ChunkHash>> {
+        let list_roots = || {
+            let mut roots = self.storage.persist_state_trees(&self.states.get_applied())?;
+            roots.extend(self.cluster.list_retained_roots()?.dependencies);
+            Ok(roots)
+        };
+        let lost_chunks = self.run_paced_scrub(&list_roots)?;
+        match !lost_chunks.is_empty() && self.rebuild_damaged_indexes()? {
+            true => self.run_paced_scrub(&list_roots),
+            false => Ok(lost_chunks),
+        }
+    }
+
+    /// Runs a routine scrub. If that finds damage, it requests a repair and fails as cancelled.
+    fn inspect_state(&self) -> Result<()> {
+        let inspection = Inspection { pacer: Pacer::new(self), lease: Cell::default() };
+        let Some(hash) = find_damaged_chunk(&inspection, MAX_BATCH_LENGTH)? else { return Ok(()) };
+        tracing::warn!(%hash, "a scrub has found a damaged chunk");
+        self.storage.repairer.damage.request_scrub();
+        Err(StoreError::Cancelled.into())
+    }
+
+    /// Repairs the result of `list_roots` at the rate of a requested scrub.
     fn run_paced_scrub(
         &self,
-        is_requested: bool,
         list_roots: &dyn Fn() -> Result<Vec<ChunkHash>>,
     ) -> Result<BTreeSet<ChunkHash>> {
-        let storage = &self.storage;
-        let guard = storage.get_disk().begin_write()?;
+        let pacer = Pacer::new(self);
+        self.run_with_lease(list_roots, |roots, lease| {
+            let pace = |chunk_count| {
+                self.metrics.scrub_progress.set(chunk_count);
+                pacer.wait_for_read(REQUESTED_RATE_FACTOR, Some(lease))
+            };
+            scrub_chunks(&self.storage, roots, 1, &pace)
+        })
+    }
+
+    /// Calls `work` with the result of `list_roots`, and with the lease that keeps those roots meanwhile.
+    fn run_with_lease<T>(
+        &self,
+        list_roots: &dyn Fn() -> Result<Vec<ChunkHash>>,
+        work: impl FnOnce(&[ChunkHash], LeaseId) -> Result<T>,
+    ) -> Result<T> {
+        let guard = self.storage.get_disk().begin_write()?;
         let roots = list_roots()?;
-        let lease = storage.leases.grant(LeasePurpose::Scrub, roots.clone());
+        let lease = self.storage.leases.grant(LeasePurpose::Scrub, roots.clone());
         drop(guard);
-        let factor = if is_requested { REQUESTED_RATE_FACTOR } else { 1 };
-        let interval = Duration::from_secs(1) / self.chunks_per_second.get() / factor;
-        let due_time = Mutex::new(Instant::now());
-        let pace = |chunk_count| {
-            self.metrics.scrub_progress.set(chunk_count);
-            let (mut due_time, now) = (due_time.lock(), Instant::now());
-            // Time that a slow disk has cost is not made up for by a burst.
-            *due_time = now.max(*due_time + interval);
-            std::thread::sleep(*due_time - now);
-            let is_superseded = !is_requested && storage.repairer.damage.is_scrub_requested();
-            let is_stopping = self.stop_signal.is_set();
-            if is_superseded || is_stopping || !storage.leases.renew(lease) {
-                return Err(StoreError::Cancelled);
-            }
-            Ok(())
-        };
-        let result = scrub_chunks(storage, &roots, 1, &pace);
-        storage.leases.release(lease);
+        let result = work(&roots, lease);
+        self.storage.leases.release(lease);
         result
     }
 
@@ -157,7 +175,7 @@ impl Scrubber {
                 find_log()
                     .map_or(Ok(Vec::new()), |log| storage.persist_trees(log.index.get_stored()))
             };
-            if self.run_paced_scrub(true, &list_roots)?.is_empty() {
+            if self.run_paced_scrub(&list_roots)?.is_empty() {
                 continue;
             }
             let _guard = storage.get_disk().begin_write()?;
@@ -172,5 +190,74 @@ impl Scrubber {
             }
         }
         Ok(has_rebuilt)
+    }
+}
+
+/// Limits the rate of the reads of one scrub.
+struct Pacer<'a> {
+    scrubber: &'a Scrubber,
+    due_time: Mutex<Instant>,
+}
+
+impl<'a> Pacer<'a> {
+    fn new(scrubber: &'a Scrubber) -> Self {
+        Self { scrubber, due_time: Mutex::new(Instant::now()) }
+    }
+
+    /// Sleeps until `rate_factor` times the configured rate allows a read, and renews `lease`. It fails if
+    /// the node is stopping or the lease has ended.
+    fn wait_for_read(&self, rate_factor: u32, lease: Option<LeaseId>) -> Result<(), StoreError> {
+        let Scrubber { storage, stop_signal, chunks_per_second, .. } = self.scrubber;
+        let interval = Duration::from_secs(1) / chunks_per_second.get() / rate_factor;
+        let (mut due_time, now) = (self.due_time.lock(), Instant::now());
+        // Time that a slow disk has cost is not made up for by a burst.
+        *due_time = now.max(*due_time + interval);
+        std::thread::sleep(*due_time - now);
+        if stop_signal.is_set() || lease.is_some_and(|lease| !storage.leases.renew(lease)) {
+            return Err(StoreError::Cancelled);
+        }
+        Ok(())
+    }
+}
+
+/// One routine scrub, which a request for a scrub ends.
+struct Inspection<'a> {
+    pacer: Pacer<'a>,
+    /// The lease of the last listing.
+    lease: Cell<Option<LeaseId>>,
+}
+
+impl Inspection<'_> {
+    fn wait_for_read(&self, rate_factor: u32, lease: Option<LeaseId>) -> Result<()> {
+        self.pacer.wait_for_read(rate_factor, lease)?;
+        match self.pacer.scrubber.storage.repairer.damage.is_scrub_requested() {
+            true => Err(StoreError::Cancelled.into()),
+            false => Ok(()),
+        }
+    }
+}
+
+impl InspectedStore for Inspection<'_> {
+    fn get_disk(&self) -> DiskStore {
+        self.pacer.scrubber.storage.get_disk()
+    }
+
+    fn lease_roots<T>(&self, visit: impl FnOnce(&[ChunkHash]) -> Result<T>) -> Result<T> {
+        let scrubber = self.pacer.scrubber;
+        // A dependency of the log may still be being copied, and would be taken for a lost one.
+        let list_roots = || scrubber.storage.persist_state_trees(&scrubber.states.get_applied());
+        scrubber.run_with_lease(&list_roots, |roots, lease| {
+            self.lease.set(Some(lease));
+            visit(roots)
+        })
+    }
+
+    fn pace_listing(&self) -> Result<()> {
+        self.wait_for_read(LISTING_RATE_FACTOR, self.lease.get())
+    }
+
+    fn pace_read(&self, chunk_count: u64) -> Result<()> {
+        self.pacer.scrubber.metrics.scrub_progress.set(chunk_count);
+        self.wait_for_read(1, None)
     }
 }

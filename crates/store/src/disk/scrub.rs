@@ -24,6 +24,18 @@ pub fn read_chunk_from_disk(store: &DiskStore, hash: &ChunkHash) -> Option<Chunk
     known.or_else(|| store.view.refresh().ok()?.iter().find_map(search_segment))
 }
 
+impl DiskStore {
+    /// Returns whether the indexes have the chunk `hash` as one without references. It reads no record, so a
+    /// chunk that is absent can be taken for another.
+    pub fn is_indexed_as_leaf(&self, hash: &ChunkHash) -> bool {
+        let (key, mut candidates) = (IndexKey::new(hash), Vec::new());
+        let Ok(segments) = self.view.get_segments() else { return false };
+        segments.iter().all(|segment| segment.find_candidates(key, &mut candidates).is_ok())
+            && !candidates.is_empty()
+            && candidates.iter().all(|it| it.slot.is_intact() && !it.slot.has_references())
+    }
+}
+
 fn read_record(file_system: &dyn FileSystem, segment: &Segment, slot: Slot) -> Option<Record> {
     if !slot.is_intact() {
         return None;

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A node frees retired versions while a scrub is running. The slow rate stands for a large store, whose scrub takes hours.
-# Cause: a scrub has a lease on the whole state at its start, and a node starts one whenever it is started.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine
 initialize_cluster 1

@@ -1,10 +1,13 @@
-# A store that is moved during a write loses that write
+# A store on another file system that is moved during a write loses that write
 
-The independent check of the client host, by a model, reproduced this with the steps of `mv` across file systems: the mover copies a segment, a commit is
-appended to the original and confirmed, and the mover deletes the original. Reads then fail with `missing`. The script is `storage/store_moved_during_write_loses_commit`.
+The model that fixed [the move of a clone's store](../fixed/store-moved-during-write.md) found this remainder. The script is
+`storage/second_move_during_write_loses_commit`.
 
 ## Why it stays
 
-Until the commit has returned, the mover has only read files. A backup does the same, and the write must succeed beside a backup. Afterwards the mover deletes
-the only file with the write, while no process of this program runs. Writing to a new file does not help, because `mv` removes the whole source directory. Only a
-second copy outside the store would, and that would double every write and be lost in the same way when the whole clone is moved. No fix was tried in code.
+A [hard link beside the store](../../decisions/linking-written-segments.md) keeps the segments that a mover deletes. If `store` is already a symbolic link to
+another file system, the clone's directory can hold no such link. The target's parent directory could, but it belongs to the user, and after the next move
+the clone no longer knows it. The clone would have to record that path, and to create files outside any directory of its own.
+
+No link helps if the whole clone is moved to another file system during a write, because the mover then deletes the links too. The manual asks for no write
+during a copy of a clone.

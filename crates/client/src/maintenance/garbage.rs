@@ -85,7 +85,6 @@ fn collect_stores(
     require_sole_owner(&stores)?;
     if !options.dry_run {
         let stores = stores.reopen(storage.get_options())?;
-        stores.get_own_store().adopt_linked_segments()?;
         release_unused_caches(storage, &stores, lease_timeout)?;
         if trigger != Trigger::GrowthAfterExit || stores.private.is_some() {
             match compact_mirrors(&stores.mirror_store) {

@@ -53,8 +53,6 @@ impl Stores {
             Ok(Arc::new(open_store(Arc::clone(&options.file_system), directory)?))
         };
         let own = open(&directory.join(STORE_DIRECTORY))?;
-        // A read-only clone stays readable, and a collection repeats this.
-        own.adopt_linked_segments().ok();
         let (shared, private) = match shared_directory {
             Some(shared_directory) => (open(shared_directory)?, Some(own)),
             None => (own, None),
@@ -84,7 +82,6 @@ impl Stores {
         let private = self.private.as_ref().map(|private| private.reopen()).transpose()?;
         let (shared, source) = (Arc::new(self.shared.reopen()?), self.get_lazy_source().cloned());
         let mut stores = Self::new(options, shared, private.map(Arc::new), source);
-        stores.get_own_store().adopt_linked_segments().ok();
         let request = self.mirror_store.compaction_request.as_ref();
         stores.mirror_store.compaction_request = request.map(|_| Arc::default());
         Ok(stores)
@@ -187,12 +184,9 @@ impl Stores {
             template.with_context(template.get_context().clone().with_nodes(&nodes))
         };
         let shared_history = create_history(Arc::clone(&lower));
-        // No remote has these writes yet, so they must survive a move of the store that overlaps them.
-        let own = Arc::new(private.as_ref().unwrap_or(&shared).with_segment_links());
-        let chunks = Arc::new(buffers.create_store(match (&private, &mirror_store.lazy_source) {
-            (Some(_), _) => Arc::new(LayeredStore::new(own, lower)),
-            (None, Some(source)) => Arc::new(FetchingStore::new(own, Arc::clone(source))),
-            (None, None) => own,
+        let chunks = Arc::new(buffers.create_store(match &private {
+            Some(private) => Arc::new(LayeredStore::new(Arc::clone(private) as _, lower)),
+            None => lower,
         }));
         let history = create_history(Arc::clone(&chunks) as _);
         let history =

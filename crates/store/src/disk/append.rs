@@ -195,7 +195,6 @@ impl DiskStore {
                 Segment::create(file_system, &self.view.directory, name, state)?
             {
                 self.view.add_segments(std::slice::from_ref(&segment));
-                self.link_segment(&segment);
                 let locked = (segment, Arc::new(lock));
                 self.shared.job_segments.lock().iter_mut().for_each(|it| it.push(locked.clone()));
                 return Ok(locked);
@@ -216,8 +215,6 @@ impl DiskStore {
     }
 
     pub(super) fn add_unsynced(&self, segment: &Arc<Segment>, slots: &[Slot]) {
-        // If the file is already deleted, the sync notices it.
-        self.link_segment(segment);
         let mut unsynced = self.shared.append.unsynced.lock();
         match unsynced.iter_mut().find(|entry| entry.segment.name == segment.name) {
             Some(entry) => entry.slots.extend(slots),

@@ -24,7 +24,6 @@ mod references;
 mod restoration;
 mod scrub;
 mod segment;
-mod segment_links;
 mod segment_writer;
 mod sync_flags;
 mod verify;
@@ -50,7 +49,7 @@ use parking_lot::Mutex;
 pub use pins::Pin;
 use record::Record;
 pub use scrub::read_chunk_from_disk;
-use segment::{Segment, SegmentName, SegmentState};
+use segment::{Segment, SegmentState};
 pub use verify::VerifyReport;
 use view::{View, sum_segment_lengths};
 
@@ -86,8 +85,6 @@ const RETAINED_DIRECTORY: &str = "retained";
 pub struct DiskStore {
     shared: Arc<SharedState>,
     view: Arc<View>,
-    /// Set by [`DiskStore::with_segment_links`].
-    links_segments: bool,
 }
 
 /// What all views of one opened store have in common.
@@ -155,7 +152,7 @@ impl DiskStore {
         let view = Arc::new(View::new(file_system.clone(), directory.join(SEGMENTS_DIRECTORY)));
         let (directory, (append, job_segments)) = (directory.to_owned(), Default::default());
         let shared = SharedState { file_system, directory, control, append, job_segments };
-        Ok(Self { shared: Arc::new(shared), view, links_segments: false })
+        Ok(Self { shared: Arc::new(shared), view })
     }
 
     /// Returns the directory that the store was opened with.
@@ -172,12 +169,12 @@ impl DiskStore {
     /// Returns a new view without the segments that have been removed. A sync of either view also
     /// covers the puts of the other.
     pub fn get_current_view(&self) -> Self {
-        Self { view: Arc::new(self.view.fork()), ..self.clone() }
+        Self { shared: self.shared.clone(), view: Arc::new(self.view.fork()) }
     }
 
     /// Like [`DiskStore::get_current_view`], but leaves out only the removed segments at `paths`.
     pub fn get_view_without(&self, paths: &[PathBuf]) -> Self {
-        Self { view: Arc::new(self.view.fork_without(paths)), ..self.clone() }
+        Self { shared: self.shared.clone(), view: Arc::new(self.view.fork_without(paths)) }
     }
 
     /// Returns a separate handle, which keeps no segment open until it is used.
@@ -304,14 +301,9 @@ impl DiskStore {
         self.shared.file_system.sync_directory(&directory).with_path("sync", &directory)
     }
 
-    /// Removes a file if it exists, but never the namesake in a copy that has replaced the store. A segment's
-    /// link is removed with it.
+    /// Removes a file if it exists, but never the namesake in a copy that has replaced the store.
     fn remove_file(&self, path: &Path) -> Result<()> {
         self.shared.control.check_identity()?;
-        let name = path.strip_prefix(&self.view.directory).ok().and_then(Path::to_str);
-        if let Some(name) = name.and_then(SegmentName::parse) {
-            self.remove_segment_link(name);
-        }
         ignore_not_found(self.shared.file_system.remove_file(path))
             .map(drop)
             .with_path("remove", path)

@@ -140,15 +140,7 @@ impl Segment {
         directory: &Path,
         name: SegmentName,
     ) -> Result<Option<Arc<Self>>> {
-        Self::open_path(file_system, directory.join(name.to_string()), name)
-    }
-
-    /// Like [`Segment::open`] for a file with any `path`.
-    pub fn open_path(
-        file_system: &dyn FileSystem,
-        path: PathBuf,
-        name: SegmentName,
-    ) -> Result<Option<Arc<Self>>> {
+        let path = directory.join(name.to_string());
         let file = ignore_not_found(open_existing(file_system, &path)).with_path("open", &path)?;
         Ok(file.map(|file| Self::new(file_system, name, path, file)))
     }

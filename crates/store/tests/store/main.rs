@@ -13,6 +13,5 @@ mod jobs;
 mod leases;
 mod peak_size;
 mod processes;
-mod segment_links;
 mod state_file;
 mod support;

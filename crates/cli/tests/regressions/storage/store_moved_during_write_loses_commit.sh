@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # A commit that reports success while the clone's store is being moved to another file system is readable after the move.
+# Cause: `mv` copies a segment, the commit appends to the original, and `mv` then deletes that.
 . "$(dirname "$0")/../common.sh"
 create_local_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v BLOB)" "INSERT INTO t VALUES (1, randomblob(100000))"
 write_row() { outcome=$(get_outcome a sql "INSERT INTO t VALUES (2, randomblob(100000))" --commit edit); }

@@ -10,9 +10,7 @@ run_command a gc
 run_command a sql "$(render_series 900) INSERT INTO t SELECT i, hex(randomblob(100)) FROM series; UPDATE notes SET body = hex(randomblob(100)) WHERE id < 500"
 head -c 512 a/.anabranch/state >old_marker
 run_command a sql "DELETE FROM notes"
-segment_options=()
-for path in "$PWD"/a/.anabranch/store/segments/*; do segment_options+=("--trace-path=$path"); done
-strace --follow-forks --quiet=all --output=trace "${segment_options[@]}" --trace=unlink,unlinkat --inject=unlink,unlinkat:signal=KILL:when=2 "$binary" -C a gc
+strace --follow-forks --quiet=all --output=trace --trace=unlink,unlinkat --inject=unlink,unlinkat:signal=KILL:when=2 "$binary" -C a gc
 [ "$(grep -c 'unlink.*/segments/' trace)" = 2 ] || fail_setup "the collection was not killed between two removals: $(<trace)"
 # The first sector of the state file is not synced, so a power loss can restore its previous contents.
 [ -n "${CONTROL:-}" ] || dd if=old_marker of=a/.anabranch/state conv=notrunc status=none

@@ -360,12 +360,8 @@ impl DiskStore {
         report.removed_pin_count += self.remove_dead_pins()?;
         if !victims.is_empty() {
             leases.sync_removals()?;
-            // A program that is moving the store may have listed its files before the copies exist.
-            let is_linked = (victims.iter())
-                .any(|victim| victim.live_count > 0 && self.is_segment_linked(victim.segment.name));
-            let store = if is_linked { self.with_segment_links() } else { self.clone() };
             let deferred =
-                store.compact_segments(&marks, &victims, options, &mut report, removed)?;
+                self.compact_segments(&marks, &victims, options, &mut report, removed)?;
             if let Some(nonce) = nonce.filter(|_| !deferred.is_empty()) {
                 report.deferred_bytes = deferred.iter().map(|victim| victim.total_bytes).sum();
                 self.defer_removal(nonce, fingerprint, &marks, &deferred)?;

@@ -77,7 +77,7 @@ impl PushMerger {
             && (round.state.get_log(path))
                 .is_ok_and(|log| prepared.is_current(&log.branch, round.find_staged(path)))
         {
-            pushes[0].prepared = Some(*prepared);
+            pushes[0].prepared = Some(Arc::unwrap_or_clone(prepared));
         }
         let disk_read_count = pushes.len() as u64 / PUSHES_PER_DISK_READ
             + if rehearsed_work > 0 { REHEARSED_DISK_READ_COUNT } else { 0 };

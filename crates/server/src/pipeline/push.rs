@@ -1,5 +1,7 @@
 //! A push on its way through the pipeline, and the checks that precede its merge.
 
+use std::sync::Arc;
+
 use anabranch_history::{Branch, History, HistoryError, PreparedMerge, Push, PushResult};
 use anabranch_protocol::{BranchPath, CloneIdentity, DatabaseId, PushStatus};
 use anabranch_tree::NodeStore;
@@ -41,7 +43,7 @@ pub(crate) fn get_basis(state: &State, path: &BranchPath) -> Result<PreparationB
 pub(crate) struct Rehearsal {
     pub work: u64,
     /// Present if the push merged. The pipeline adopts it if the head has not changed.
-    pub result: Option<(Box<PreparedMerge>, PreparationBasis)>,
+    pub result: Option<(Arc<PreparedMerge>, PreparationBasis)>,
 }
 
 pub(super) struct PushJob {

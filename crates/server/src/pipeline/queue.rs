@@ -127,13 +127,20 @@ impl Pipeline {
     ) -> Result<PendingResult<PushOutcome>> {
         // The threads that poll wake up during the merge.
         let (reply, pending) = self.create_polled_result();
+        // Freeing a result takes a fifth of the time of a merge, so this thread does it outside the round.
+        let _result = rehearsal.as_ref().and_then(|it| it.result.clone());
         let mut job = Some(Box::new(PushJob { request, rehearsal, reply, permit }));
         if self.queued_count.load(Ordering::Relaxed) == 0
             && let Some(runner) = self.runner.get().and_then(Weak::upgrade)
         {
             job = job.and_then(|job| runner.try_run_round(job));
         }
-        job.map_or(Ok(()), |job| self.queue_job(Job::Push(job))).map(|()| pending)
+        if let Some(mut job) = job {
+            // The round that has made this push wait moves the head, so none can adopt the result.
+            job.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.result = None);
+            self.queue_job(Job::Push(job))?;
+        }
+        Ok(pending)
     }
 
     /// Runs the result of `create_job` in one round, and returns its outcome once that is committed.

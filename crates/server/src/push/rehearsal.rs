@@ -87,7 +87,7 @@ impl Preparer {
                 return Ok(None);
             }
             Preparation::Ready(prepared) if !prepared.list_trees().is_empty() => return Ok(None),
-            Preparation::Ready(prepared) => Some((prepared, basis)),
+            Preparation::Ready(prepared) => Some((prepared.into(), basis)),
             Preparation::Decided(_) | Preparation::Divided(_) => None,
         };
         Ok(Some(Rehearsal { work: budget.get_work(), result }))

@@ -4,6 +4,7 @@
 //! operations whose cost nobody has estimated. One unit is about the time to process one row.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use crate::error::{Result, TreeError};
 
@@ -13,6 +14,10 @@ pub(crate) const READ_WORK: u64 = 24;
 pub(crate) const BUILD_WORK: u64 = 8;
 /// The work of compressing and writing a node.
 pub(crate) const WRITE_WORK: u64 = 32;
+/// The pause before each poll of a read. See [`WorkBudget::with_read_polls`].
+const READ_POLL_INTERVAL: Duration = Duration::from_micros(200);
+/// The most polls of one read, after which the disk counts as slow.
+const MAX_POLLS_PER_READ: usize = 10;
 
 /// The limit of one operation, which its threads share. See [`crate::NodeStore::with_budget`].
 ///
@@ -24,6 +29,8 @@ pub struct WorkBudget {
     work: AtomicU64,
     max_disk_read_count: u64,
     disk_read_count: AtomicU64,
+    max_poll_count: u64,
+    poll_count: AtomicU64,
     /// Set when work was refused before it began.
     is_stopped: AtomicBool,
 }
@@ -31,8 +38,16 @@ pub struct WorkBudget {
 impl WorkBudget {
     /// Returns a budget of `max_work` units.
     pub fn new(max_work: u64) -> Self {
-        let (work, disk_read_count, is_stopped) = Default::default();
-        Self { max_work, work, max_disk_read_count: u64::MAX, disk_read_count, is_stopped }
+        let (work, disk_read_count, max_poll_count, poll_count, is_stopped) = Default::default();
+        Self {
+            max_work,
+            work,
+            max_disk_read_count: u64::MAX,
+            disk_read_count,
+            max_poll_count,
+            poll_count,
+            is_stopped,
+        }
     }
 
     /// Returns a budget that the first read of a chunk outside the page cache exceeds too.
@@ -43,6 +58,32 @@ impl WorkBudget {
     /// Returns a budget that allows only `max_disk_read_count` reads of chunks outside the page cache.
     pub fn with_disk_reads(self, max_disk_read_count: u64) -> Self {
         Self { max_disk_read_count, ..self }
+    }
+
+    /// Returns a budget under which a read of a chunk outside the page cache is started and then polled, every
+    /// 0.2 ms, up to 10 times, and `max_poll_count` times for all reads. Only a read that outlasts its polls
+    /// counts as a disk read. Unlike a blocking read, polling bounds the wait however slow the disk is.
+    pub fn with_read_polls(self, max_poll_count: u64) -> Self {
+        Self { max_poll_count, ..self }
+    }
+
+    /// Returns the number of polls that have been made.
+    pub fn get_poll_count(&self) -> u64 {
+        self.poll_count.load(Ordering::Relaxed).min(self.max_poll_count)
+    }
+
+    /// Calls `start` and, after a pause, `find`, until that has a result or the read has no poll left.
+    pub(crate) fn poll_read<T>(&self, start: impl Fn(), find: impl Fn() -> Option<T>) -> Option<T> {
+        (0..MAX_POLLS_PER_READ).take_while(|_| self.has_polls()).find_map(|_| {
+            self.poll_count.fetch_add(1, Ordering::Relaxed);
+            start();
+            std::thread::sleep(READ_POLL_INTERVAL);
+            find()
+        })
+    }
+
+    pub(crate) fn has_polls(&self) -> bool {
+        self.get_poll_count() < self.max_poll_count && !self.is_exceeded()
     }
 
     /// Returns the number of reads that needed the disk, including a refused one.

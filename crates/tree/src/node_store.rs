@@ -131,7 +131,16 @@ impl NodeStore {
     /// Returns whether [`Tree::start_key_reads`] has an effect.
     #[inline]
     pub fn has_read_ahead(&self) -> bool {
-        self.has_read_ahead && self.budget.as_ref().is_none_or(|it| it.allows_disk_reads())
+        let allows_reads = |budget: &WorkBudget| budget.allows_disk_reads() || budget.has_polls();
+        self.has_read_ahead && self.budget.as_deref().is_none_or(allows_reads)
+    }
+
+    /// Starts the read of a chunk. Its lookup may need the disk too, and waits only if the budget allows it.
+    pub(crate) fn start_read(&self, hash: &ChunkHash) {
+        match self.budget.as_deref().is_none_or(WorkBudget::allows_disk_reads) {
+            true => self.chunks.start_read(hash),
+            false => read_without_blocking(|| self.chunks.start_read(hash)),
+        }
     }
 
     /// Counts `work` against the budget, if there is one.
@@ -362,7 +371,9 @@ impl NodeStore {
     fn read_chunk(&self, hash: &ChunkHash) -> Result<Chunk> {
         self.add_work(READ_WORK)?;
         if let Some(budget) = &self.budget {
-            match read_without_blocking(|| self.chunks.find_chunk(hash)) {
+            // The first call of `start` may only load the store's index, so each poll repeats it.
+            let (start, find) = (|| self.chunks.start_read(hash), || self.chunks.find_chunk(hash));
+            match read_without_blocking(|| find().or_else(|| budget.poll_read(start, find))) {
                 Some(chunk) => return Ok(chunk),
                 None => budget.add_disk_read()?,
             }

@@ -64,7 +64,7 @@ impl Tree {
                         {
                             nodes.load_child(&parent, index, policy)?;
                         }
-                        nodes.get_chunk_store().start_read(&link.hash);
+                        nodes.start_read(&link.hash);
                         started.push_back((Arc::clone(&parent), index));
                     }
                 }

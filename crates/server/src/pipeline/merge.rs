@@ -1,6 +1,6 @@
 //! Merges the pushes of a round, in one batch for each branch.
 //!
-//! Every merge has a budget of work. A batch that exceeds it, or that needs more than a few chunks outside
+//! Every merge has a budget of work. A batch that exceeds it, or that would wait long for chunks outside
 //! the page cache, is discarded, and its pushes return to `crate::push`. See `journal/decisions/merge-budget.md`.
 
 use std::collections::BTreeMap;
@@ -27,7 +27,11 @@ const POOLED_PUSH_COUNT: usize = 8;
 /// The budget of a batch, and what each of its pushes adds. A push of three rows counts about 320.
 const BATCH_WORK: u64 = 1 << 10;
 const PUSH_WORK: u64 = 1 << 10;
-/// A batch may read the disk once for this many pushes, which costs less than merging them again.
+/// How often a batch may poll its reads, and what each of its pushes adds. Waiting that long for a fast disk
+/// costs less than rehearsing the pushes. See `journal/decisions/bursts-on-the-leader.md`.
+const BATCH_POLL_COUNT: u64 = 10;
+const PUSH_POLL_COUNT: u64 = 2;
+/// A batch may also block on one read for this many pushes, which costs less than merging them again.
 const PUSHES_PER_DISK_READ: u64 = 16;
 /// What a batch of rehearsed pushes may read besides: their edits together can reach a further node.
 const REHEARSED_DISK_READ_COUNT: u64 = 4;
@@ -83,7 +87,9 @@ impl PushMerger {
             + if rehearsed_work > 0 { REHEARSED_DISK_READ_COUNT } else { 0 };
         let mut merge = |pushes: &[Push]| {
             let work = BATCH_WORK + PUSH_WORK * pushes.len() as u64 + rehearsed_work;
-            let budget = WorkBudget::new(work).with_disk_reads(disk_read_count);
+            let budget = WorkBudget::new(work)
+                .with_disk_reads(disk_read_count)
+                .with_read_polls(BATCH_POLL_COUNT + PUSH_POLL_COUNT * pushes.len() as u64);
             catch_panic(|| self.merge_into_log(round, path, pushes, budget))
         };
         // After a panic, merging each push alone confines the failure to the one that causes it.

@@ -1,7 +1,7 @@
 //! Decides when and on which path a push enters the pipeline.
 //!
 //! An ordinary push enters at once, and a large one first waits for checkpoints (`throttle`). If the
-//! pipeline defers a push, or many recent ones have needed the disk, another thread merges it once
+//! pipeline defers a push, or the recent ones have waited long for the disk, another thread merges it once
 //! (`rehearsal`), which loads its chunks and measures its work. A cheap push then goes to the pipeline.
 //! An expensive one waits in a queue of its branch (`queues`) for a `preparation`, as does every late one.
 //!

@@ -16,6 +16,9 @@ use crate::task::{catch_panic, run_blocking};
 
 /// A push with more work than this, reads included, is too expensive for the pipeline.
 const MAX_REHEARSED_WORK: u64 = 6 << 10;
+/// A push that polls its reads this often counts as cold, and one that polls less counts in proportion. Unlike
+/// the elapsed time, that count does not grow when the rehearsals themselves use up the processors.
+const COLD_POLL_COUNT: u64 = 12;
 
 impl Preparer {
     /// Returns `request` to the pipeline after a rehearsal, or to the caller if it is expensive.
@@ -45,10 +48,16 @@ impl Preparer {
         let thread_permit = self.limits.rehearsals.clone().acquire_owned().await;
         run_blocking(self, move |preparer| {
             let (metrics, start_time) = (&preparer.merger.metrics, Instant::now());
-            let budget = Arc::new(WorkBudget::new(MAX_REHEARSED_WORK));
+            // A lone push is not merged twice, and a blocking read ends sooner than the next poll.
+            let is_alone = preparer.pipeline.get_pending_count() <= 1;
+            let poll_count = if is_alone { 0 } else { COLD_POLL_COUNT };
+            let budget = Arc::new(WorkBudget::new(MAX_REHEARSED_WORK).with_read_polls(poll_count));
             let rehearsal = catch_panic(|| preparer.merge_into_head(&request, &budget))?;
             drop(thread_permit);
-            preparer.cold_pushes.record_push(budget.get_disk_read_count() > 0);
+            preparer.cold_pushes.record_fraction(match budget.get_disk_read_count() {
+                0 => budget.get_poll_count() as f64 / COLD_POLL_COUNT as f64,
+                _ => 1.0,
+            });
             metrics.rehearsal_disk_reads.add(budget.get_disk_read_count());
             metrics.expensive_rehearsals.add(rehearsal.is_none().into());
             metrics.rehearsal_delay.record(start_time - arrival_time);

@@ -1,7 +1,7 @@
 //! A simulated page cache for tests, whose misses can be made to wait.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use anabranch_store::ChunkHash;
 use parking_lot::{Mutex, RwLock};
@@ -12,12 +12,18 @@ pub struct ColdDisk {
     cached: Mutex<HashSet<ChunkHash>>,
     gate: RwLock<()>,
     waiting_count: AtomicUsize,
+    is_fast: AtomicBool,
 }
 
 impl ColdDisk {
     /// Makes each read of an uncached chunk wait until the result is dropped.
     pub fn block_reads(&self) -> impl Drop + use<'_> {
         self.gate.write()
+    }
+
+    /// With `is_fast`, a read that the node starts has finished at its next poll. By default none finishes.
+    pub fn set_fast(&self, is_fast: bool) {
+        self.is_fast.store(is_fast, Ordering::Relaxed);
     }
 
     /// Returns the number of threads that wait for the disk.
@@ -36,6 +42,10 @@ impl ColdDisk {
 
     pub(super) fn add_chunks(&self, hashes: impl IntoIterator<Item = ChunkHash>) {
         self.cached.lock().extend(hashes);
+    }
+
+    pub(super) fn start_read(&self, hash: &ChunkHash) {
+        self.add_chunks(self.is_fast.load(Ordering::Relaxed).then_some(*hash));
     }
 
     pub(super) fn load_chunk(&self, hash: &ChunkHash) {

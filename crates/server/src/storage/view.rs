@@ -65,6 +65,8 @@ impl ChunkStore for SharedView {
     }
 
     fn start_read(&self, hash: &ChunkHash) {
+        #[cfg(feature = "testing")]
+        self.cold_disk.get().inspect(|disk| disk.start_read(hash));
         self.get_store().start_read(hash);
     }
 

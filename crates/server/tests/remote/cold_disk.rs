@@ -107,6 +107,26 @@ fn cold_late_pushes_wait_for_the_disk_together_and_outside_their_queue() {
 }
 
 #[test]
+fn cold_pushes_on_a_fast_disk_are_merged_once() {
+    for rollout in [Rollout::None, Rollout::Staged] {
+        let ColdRemote { cluster, disk, mut admin, mut pushes } = start_cold_remote(rollout);
+        disk.set_fast(true);
+        let read_counts = || {
+            ["deferred_pushes_total", "rehearsal_seconds_count"]
+                .map(|name| read_metric(&cluster, 0, name))
+        };
+        // This loads the internal nodes, which a real node preloads.
+        admin.write("UPDATE issues SET views = views + 1 WHERE id = 1");
+        let initial_counts = read_counts();
+        pushes.iter_mut().for_each(push_commit);
+        assert_eq!(read_counts(), initial_counts);
+        admin.pull();
+        let query = "SELECT count(*) FROM issues WHERE title LIKE '%!'";
+        assert_eq!(admin.query_integer(query), 2 * PUSH_COUNT as i64);
+    }
+}
+
+#[test]
 fn pushes_are_no_longer_rehearsed_once_their_rows_are_cached() {
     let ColdRemote { cluster, mut admin, mut pushes, .. } = start_cold_remote(Rollout::None);
     pushes.iter_mut().for_each(push_commit);

@@ -195,7 +195,8 @@ impl View {
             {
                 let offset = segment.get_data_start() + candidate.slot.get_data_offset();
                 let previous = self.last_started_offset.swap(offset, Ordering::Relaxed);
-                if !(previous..previous + SEQUENTIAL_DISTANCE).contains(&offset) {
+                // A repeated call means that the caller is waiting for this record.
+                if !(previous + 1..previous + SEQUENTIAL_DISTANCE).contains(&offset) {
                     segment.file.start_short_read(offset..offset + candidate.slot.get_max_length());
                 }
                 return;

@@ -83,7 +83,7 @@ pub(super) fn start_difference_reads(
     visit_differences(nodes, sides, MAX_STARTED_READ_COUNT / 2, |items| {
         for link in items.map(|(node, index)| node.get_link(*index)) {
             if needs_read(&link, started) {
-                nodes.get_chunk_store().start_read(&link.hash);
+                nodes.start_read(&link.hash);
                 started.push(link.hash);
             }
         }

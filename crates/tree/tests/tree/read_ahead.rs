@@ -38,6 +38,10 @@ impl ChunkStore for SlowStore {
         self.inner.get_chunk(hash)
     }
 
+    fn find_chunk(&self, hash: &ChunkHash) -> Option<Chunk> {
+        self.inner.find_chunk(hash).filter(|_| self.state.lock().finished.contains(hash))
+    }
+
     fn start_read(&self, hash: &ChunkHash) {
         let state = &mut *self.state.lock();
         state.started.extend(Some(*hash).filter(|hash| !state.finished.contains(hash)));
@@ -96,5 +100,20 @@ fn read_ahead_overlaps_the_reads_of_edits_and_diffs_and_adds_few() {
         // A diff can start the read of a leaf whose counterpart lies beyond the other side's window.
         assert!(overlapped.finished.len() <= serial.finished.len() * 21 / 20);
         assert!(overlapped.max_started_count <= 16, "{}", overlapped.max_started_count);
+    }
+}
+
+#[test]
+fn polls_of_a_stalled_disk_are_bounded_and_never_block() {
+    let store = Arc::new(SlowStore::default());
+    let nodes = NodeStore::new(store.clone());
+    let model = Shape::Rows.generate_model(&mut StdRng::seed_from_u64(0), 1000);
+    let tree = store_tree(&nodes, &build_tree(&nodes, &model));
+    for (max_poll_count, expected_count) in [(0, 0), (3, 3), (1000, 10)] {
+        let budget = anabranch_tree::WorkBudget::new(u64::MAX).without_disk_reads();
+        let budget = Arc::new(budget.with_read_polls(max_poll_count));
+        let nodes = NodeStore::new(store.clone()).with_read_ahead().with_budget(&budget);
+        assert!(tree.get(&nodes, model.keys().next().unwrap()).is_err() && budget.is_exceeded());
+        assert_eq!((budget.get_poll_count(), store.state.lock().wait_count), (expected_count, 0));
     }
 }

@@ -224,6 +224,11 @@ impl StepExecutor<'_> {
             &mut edits[Output::Rows as usize],
         )?;
 
+        // The keys of a rekey are random, so each group has a leaf of its own in these trees.
+        for tree in [&previous.state.lineage, &previous.get_output().rows] {
+            tree.start_key_reads(self.nodes, groups.keys().map(|key| &key[..]))?;
+        }
+
         // Undo each group, and find the members that have not been evaluated yet.
         let mut other_origins = vec![BTreeSet::new(); regroup.producers.len()];
         for key in groups.keys() {

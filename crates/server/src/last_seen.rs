@@ -22,7 +22,7 @@ use crate::error::Result;
 use crate::metrics::Metrics;
 use crate::peer::PeerRequest;
 use crate::pipeline::{Pipeline, Round};
-use crate::state::{Command, Database, LastSeenUpdate, State};
+use crate::state::{CloneRegistry, Command, LastSeenUpdate, State};
 use crate::state_store::StateStore;
 use crate::storage::Storage;
 use crate::task::run_blocking;
@@ -30,7 +30,6 @@ use crate::task::run_blocking;
 const REPLICATION_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a first request waits for its record. It is served even if no record can be written.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
-const REGISTRATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Further updates are dropped until the leader has taken these.
 const MAX_PENDING_COUNT: usize = 65_536;
 const MAX_NAME_LENGTH: usize = 128;
@@ -108,22 +107,11 @@ impl LastSeenTracker {
         if clone.is_ephemeral {
             return;
         }
-        let clone = clone.id;
-        // Every sync comes here, and the record of a known clone is nearly always in memory.
-        let budget = Arc::new(WorkBudget::new(u64::MAX).without_disk_reads());
-        let nodes = self.storage.get_nodes().with_budget(&budget);
-        let is_known =
-            |it: &Arc<Database>| it.clones.is_new_clone(&nodes, &clone).is_ok_and(|it| !it);
-        if self.states.get_applied().databases.get(database).is_some_and(is_known) {
-            return;
-        }
-        let is_new = || {
-            let (state, database) = (self.states.get_applied(), database.to_owned());
-            run_blocking(&self.storage, move |storage| {
-                state.get_database(&database)?.clones.is_new_clone(storage.get_nodes(), &clone)
-            })
-        };
-        if !is_new().await.unwrap_or(false) {
+        let mut states = self.states.watch_applied();
+        let find_registry =
+            |state: &State| state.databases.get(database).map(|it| it.clones.clone());
+        let Some(mut registry) = find_registry(&states.borrow_and_update()) else { return };
+        if !self.is_new_clone(&registry, clone.id).await {
             return;
         }
         self.request_replication();
@@ -134,11 +122,31 @@ impl LastSeenTracker {
             });
         }
         let wait = async {
-            while is_new().await.unwrap_or(false) {
-                tokio::time::sleep(REGISTRATION_POLL_INTERVAL).await;
+            // Hundreds of requests can wait at once, so each looks its clone up only after a change.
+            while states.changed().await.is_ok() {
+                let Some(current) = find_registry(&states.borrow_and_update()) else { break };
+                let previous = std::mem::replace(&mut registry, current);
+                if !registry.has_equal_records(&previous)
+                    && !self.is_new_clone(&registry, clone.id).await
+                {
+                    break;
+                }
             }
         };
         drop(tokio::time::timeout(REGISTRATION_TIMEOUT, wait).await);
+    }
+
+    /// Returns false if the lookup fails.
+    async fn is_new_clone(&self, registry: &CloneRegistry, clone: CloneId) -> bool {
+        // Every sync comes here, and the records are nearly always in memory.
+        let budget = Arc::new(WorkBudget::new(u64::MAX).without_disk_reads());
+        let nodes = self.storage.get_nodes().with_budget(&budget);
+        if let Ok(is_new) = registry.is_new_clone(&nodes, &clone) {
+            return is_new;
+        }
+        let registry = registry.clone();
+        let look_up = move |storage: &Storage| registry.is_new_clone(storage.get_nodes(), &clone);
+        run_blocking(&self.storage, look_up).await.unwrap_or(false)
     }
 
     pub fn request_replication(&self) {

@@ -100,9 +100,13 @@ impl CloneRegistry {
         Ok(())
     }
 
+    pub fn has_equal_records(&self, other: &Self) -> bool {
+        self.records == other.records
+    }
+
     /// Takes the records of `updated`, if this registry still has those of `original`.
     pub fn adopt_records(&mut self, original: &Self, updated: Self) -> bool {
-        let is_unchanged = self.records == original.records;
+        let is_unchanged = self.has_equal_records(original);
         if is_unchanged {
             self.records = updated.records;
         }

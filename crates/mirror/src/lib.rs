@@ -33,6 +33,7 @@ mod range;
 mod receipt;
 mod remote;
 mod run_cache;
+mod skipping_clones;
 mod space_limit;
 mod store;
 mod tail;

@@ -31,6 +31,9 @@ use crate::work_lock::{POLL_INTERVALS, WorkLock};
 use crate::{MirrorError, MirrorStore, Progress, Result, get_scratch_directory};
 
 const RESULT_PREFIX: &str = "migration-";
+/// The run on the first rows of the input version. Its name ends with that version, because only clones of
+/// older ones need it.
+const INITIAL_PREFIX: &str = "migration-initial-";
 const SOURCE_PREFIX: &str = "source-";
 /// The lock of a command that waits for a result.
 const WAITER_PREFIX: &str = "waiter-";
@@ -193,7 +196,8 @@ impl<'a> RunCache<'a> {
         version: SchemaVersion,
         chain_hash: &ChainHash,
     ) -> Result<()> {
-        Ok(store.chunks.delete_reference(&get_name(RESULT_PREFIX, version, chain_hash))?)
+        store.chunks.delete_reference(&get_name(RESULT_PREFIX, version, chain_hash))?;
+        Ok(store.chunks.delete_reference(&get_initial_name(version, chain_hash))?)
     }
 
     /// Makes the store's result a run on `input`, which the shared store holds, and returns that run.
@@ -243,6 +247,68 @@ impl<'a> RunCache<'a> {
         Ok(())
     }
 
+    /// Stores a second run, whose input is the store's result of `previous`, the preceding migration. Those
+    /// are the rows of every clone that skips the input version and cannot pull its commits.
+    ///
+    /// It takes no lock, so no command waits for it, and it does not stop garbage collection.
+    pub(crate) fn prepare_initial_run(&self, previous: &Plan) -> Result<()> {
+        let guard = self.store.chunks.begin_write()?;
+        let previous_cache = RunCache::new(self.store, previous);
+        let (Some(source), Some(start), None) =
+            (previous_cache.read_result()?, self.read_result()?, self.read_initial_run()?)
+        else {
+            return Ok(());
+        };
+        drop(guard);
+        let job = self.store.chunks.begin_job()?;
+        let nodes = self.store.with_handle(job.get_store().clone()).create_bulk_nodes()?;
+        let context = self.store.history.get_context().clone().with_nodes(&nodes);
+        let input = source.run.get_output(previous);
+        let row_count = self.plan.count_input_rows(&input);
+        let run = run_within_budget(&self.store.chunks, &context, row_count, || {
+            self.store.run_in_pool(context.get_priority(), || {
+                self.propagate_and_persist(&context, &start.run, &input)
+            })
+        });
+        let _guard = job.finish()?;
+        // Without either reference, the run may refer to collected chunks or derive from a diverged result.
+        let has_sources = || -> Result<bool> {
+            Ok(previous_cache.read_reference(RESULT_PREFIX)? == source.pin
+                && self.read_reference(RESULT_PREFIX)? == start.pin)
+        };
+        if has_sources()?
+            && let Some(hash) = store_run(&nodes, &run?)?.pin
+        {
+            self.store.chunks.write_reference(&self.get_initial_name(), &hash)?;
+            if !has_sources()? {
+                self.store.chunks.delete_reference(&self.get_initial_name())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_initial_name(&self) -> String {
+        get_initial_name(self.plan.schema().version, &self.plan.schema().chain_hash)
+    }
+
+    /// Returns the run that [`Self::prepare_initial_run`] has stored, if the plan may use it.
+    fn read_initial_run(&self) -> Result<Option<MigrationRun>> {
+        let hash = self.store.chunks.read_reference(&self.get_initial_name())?;
+        let run = hash.map(|it| self.store.history.get_nodes().get_object(&it)).transpose()?;
+        Ok(run.filter(|run| self.plan.is_current(run) && !self.plan.has_strict_conversions()))
+    }
+
+    fn propagate_and_persist(
+        &self,
+        context: &BulkContext,
+        run: &MigrationRun,
+        input: &Snapshot,
+    ) -> Result<MigrationRun> {
+        let run = self.plan.propagate(context, run, input)?;
+        persist_trees(context.nodes(), [&run])?;
+        Ok(run)
+    }
+
     /// Propagates `run` to `input` through `nodes`, which writes to the shared store.
     fn propagate_run(
         &self,
@@ -252,17 +318,10 @@ impl<'a> RunCache<'a> {
     ) -> Result<MigrationRun> {
         let history = &self.store.history;
         // Commands wait for this, because it has no checkpoints. It must therefore not starve.
-        let priority = match history.get_context().get_priority() {
-            BulkPriority::Idle => BulkPriority::Low,
-            _ => BulkPriority::Normal,
-        };
+        let priority = self.store.get_awaited_priority();
         let context = history.get_context().clone().with_nodes(nodes).with_priority(priority);
         let result = self.run_with_heartbeat(context, input, self.is_cancelled, |context| {
-            self.store.run_in_pool(priority, || {
-                let run = self.plan.propagate(context, run, input)?;
-                persist_trees(nodes, [&run])?;
-                Ok(run)
-            })
+            self.store.run_in_pool(priority, || self.propagate_and_persist(context, run, input))
         });
         remove_heartbeat(self.store, &self.plan.schema().chain_hash);
         result
@@ -319,7 +378,7 @@ impl<'a> RunCache<'a> {
             let upgraded = (self.advance_result(&input, complete_roots))
                 .and_then(|run| Ok(history.apply_upgrade(branch, entry, &run)?));
             if upgraded.as_ref().is_err_and(is_divergence) {
-                self.store.chunks.delete_reference(&self.get_name(RESULT_PREFIX))?;
+                Self::discard_result(self.store, version, &self.plan.schema().chain_hash)?;
             }
             upgraded
         };
@@ -459,11 +518,13 @@ impl<'a> RunCache<'a> {
 
     /// Like [`Self::get_or_compute_run`], but the run is on `input`, which may lack many of the commits
     /// of the store's result. Its trees go to the shared store, where clones with similar rows share them.
+    /// `pulled_version` is the version of the last remote entry that `input` has.
     pub fn propagate_in_store(
         &self,
         history: &History,
         input: &Snapshot,
         complete_roots: &[ChunkHash],
+        pulled_version: SchemaVersion,
     ) -> Result<CachedRun> {
         let (cached, shared) =
             (self.get_or_compute_run(history, input, complete_roots)?, &self.store.history);
@@ -475,7 +536,9 @@ impl<'a> RunCache<'a> {
         let _turn = self.wait_for_lock(history, PROPAGATION_STALL_TIMEOUT, |_| false)?;
         // A bulk writer would store again the chunks that another clone's propagation has written.
         let nodes = shared.get_nodes();
-        store_run(nodes, &self.propagate_run(nodes, &cached.run, &input)?)
+        let is_skipping = pulled_version < self.plan.previous_schema().version;
+        let initial = is_skipping.then(|| self.read_initial_run()).transpose()?.flatten();
+        store_run(nodes, &self.propagate_run(nodes, &initial.unwrap_or(cached.run), &input)?)
     }
 
     /// Waits until the store has a result that `is_usable` accepts, or until this process may work on one.
@@ -644,6 +707,10 @@ fn store_run(nodes: &NodeStore, run: &MigrationRun) -> Result<CachedRun> {
 
 fn get_name(prefix: &str, version: SchemaVersion, chain_hash: &ChainHash) -> String {
     format!("{prefix}{}-{version}", get_suffix(chain_hash))
+}
+
+fn get_initial_name(version: SchemaVersion, chain_hash: &ChainHash) -> String {
+    get_name(INITIAL_PREFIX, SchemaVersion(version.0.saturating_sub(1)), chain_hash)
 }
 
 /// Returns whether `error` is a wrong result, or a failure on rows that the remote has migrated.

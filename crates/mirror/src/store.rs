@@ -71,6 +71,14 @@ impl MirrorStore {
         Ok(self.history.get_nodes().with_chunk_store(writer).with_write_through())
     }
 
+    /// Returns the priority of work for which commands may wait, and which therefore must not starve.
+    pub(crate) fn get_awaited_priority(&self) -> BulkPriority {
+        match self.history.get_context().get_priority() {
+            BulkPriority::Idle => BulkPriority::Low,
+            _ => BulkPriority::Normal,
+        }
+    }
+
     /// Calls `run` in a thread pool of `priority`, for work with scattered reads. The global pool is left
     /// to the pulls. Below normal priority, the pool has a quarter of the threads.
     pub(crate) fn run_in_pool<T: Send>(

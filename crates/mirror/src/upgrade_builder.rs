@@ -20,6 +20,7 @@ use crate::catalog::get_sibling_prefix;
 use crate::catch_up::{CatchUp, FOLLOW_INTERVAL};
 use crate::hint_file::HintFile;
 use crate::run_cache::is_large;
+use crate::skipping_clones::SkipPreparation;
 use crate::space_limit::get_free_bytes;
 use crate::{
     MirrorError, MirrorStore, Mirrors, RemoteLog, Result, RunCache, VersionRange, Warning,
@@ -118,6 +119,7 @@ impl UpgradeBuilder {
             state: Arc::clone(&state),
             plan: None,
             catch_up: CatchUp::default(),
+            skip_preparation: SkipPreparation::default(),
         };
         let previous = self.build.take();
         let run = move || {
@@ -181,6 +183,7 @@ struct BuildJob {
     plan: Option<Arc<Plan>>,
     owned_file_name: String,
     catch_up: CatchUp,
+    skip_preparation: SkipPreparation,
 }
 
 /// What one pass of a build has achieved.
@@ -285,6 +288,9 @@ impl BuildJob {
             return Ok(if needs_pass { PassOutcome::Built } else { PassOutcome::Ended });
         }
         cache.follow_input(&input, guard)?;
+        if is_followed {
+            self.skip_preparation.advance(&store, &self.remote, &plan);
+        }
         Ok(if is_followed { PassOutcome::Propagated } else { PassOutcome::Ended })
     }
 
@@ -337,7 +343,7 @@ fn discard_build(store: &MirrorStore, owned_file_name: &str, target: Target) {
     store.chunks.request_garbage_collection().ok();
 }
 
-fn require_free_space(store: &MirrorStore, required_bytes: u64) -> Result<()> {
+pub(crate) fn require_free_space(store: &MirrorStore, required_bytes: u64) -> Result<()> {
     match get_free_bytes(&store.chunks) {
         free_bytes if free_bytes < required_bytes => {
             Err(MirrorError::LowDiskSpace { free_bytes, required_bytes })

@@ -463,7 +463,10 @@ impl Migrator<'_> {
                 let (history, pins) = (workspace.get_history(), &workspace.state.branch.pins);
                 let rows = history.get_head(workspace.get_head())?;
                 let cached = match is_behind {
-                    true => cache.propagate_in_store(history, &rows, pins)?,
+                    true => {
+                        let pulled_version = workspace.state.branch.published_version;
+                        cache.propagate_in_store(history, &rows, pins, pulled_version)?
+                    }
                     false => workspace.get_or_compute_run(&cache)?,
                 };
                 require_short_backlog(workspace, self.plan, &cached)?;

@@ -81,7 +81,7 @@ pub use series::CommitSeries;
 pub use stamp::Ancestors;
 pub use target::{WriteId, WriteTarget};
 pub use timeline::{
-    IndexPartition, LogTimeline, Lookup, RecordVisitor, RecordingTimeline, RemoteLookups,
-    RemoteTimeline, StoredWriteIndex, Timeline, TimelineQuery, TimelineRecords, TimelineSource,
-    TracedMerge, WriteIndex,
+    EntryIndex, IndexPartition, LogTimeline, Lookup, RecordVisitor, RecordingTimeline,
+    RemoteLookups, RemoteTimeline, StoredWriteIndex, Timeline, TimelineQuery, TimelineRecords,
+    TimelineSource, TracedMerge, WriteIndex,
 };

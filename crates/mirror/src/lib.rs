@@ -19,6 +19,7 @@ mod catch_up;
 mod compaction;
 mod daemon;
 mod download;
+mod entry_indexes;
 mod error;
 mod extension;
 mod heartbeat;
@@ -53,6 +54,7 @@ pub use catalog::{
 pub use compaction::compact_mirrors;
 pub use daemon::FetchDaemon;
 pub use download::{Downloader, MAX_GAP_COMMIT_COUNT};
+pub use entry_indexes::read_entry_index;
 pub use error::{MirrorError, Result};
 pub use lazy::{
     Connector, FailureLog, FetchingStore, LazySource, Operation, RebuildPermit, ReplyFilter,

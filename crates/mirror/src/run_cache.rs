@@ -33,7 +33,9 @@ use crate::{MirrorError, MirrorStore, Progress, Result, get_scratch_directory};
 const RESULT_PREFIX: &str = "migration-";
 /// The run on the first rows of the input version. Its name ends with that version, because only clones of
 /// older ones need it.
-const INITIAL_PREFIX: &str = "migration-initial-";
+const INITIAL_PREFIX: &str = "initial-run-";
+/// The index of the entries before the upgrade.
+pub(crate) const ENTRY_INDEX_PREFIX: &str = "entry-index-";
 const SOURCE_PREFIX: &str = "source-";
 /// The lock of a command that waits for a result.
 const WAITER_PREFIX: &str = "waiter-";
@@ -162,7 +164,7 @@ impl<'a> RunCache<'a> {
 
     /// Removes the results, finished or not, of the migrations to `version` and to older ones.
     pub fn release_through(store: &MirrorStore, version: SchemaVersion) -> Result<()> {
-        for prefix in [RESULT_PREFIX, SOURCE_PREFIX] {
+        for prefix in [RESULT_PREFIX, SOURCE_PREFIX, INITIAL_PREFIX, ENTRY_INDEX_PREFIX] {
             for (name, _) in store.chunks.list_references(prefix)? {
                 let number = name.rsplit('-').next().and_then(|number| number.parse().ok());
                 if number.is_some_and(|number| SchemaVersion(number) <= version) {
@@ -196,7 +198,9 @@ impl<'a> RunCache<'a> {
         version: SchemaVersion,
         chain_hash: &ChainHash,
     ) -> Result<()> {
-        store.chunks.delete_reference(&get_name(RESULT_PREFIX, version, chain_hash))?;
+        for prefix in [RESULT_PREFIX, ENTRY_INDEX_PREFIX] {
+            store.chunks.delete_reference(&get_name(prefix, version, chain_hash))?;
+        }
         Ok(store.chunks.delete_reference(&get_initial_name(version, chain_hash))?)
     }
 
@@ -705,7 +709,7 @@ fn store_run(nodes: &NodeStore, run: &MigrationRun) -> Result<CachedRun> {
     Ok(CachedRun { run: run.to_stored(), pin: Some(hash) })
 }
 
-fn get_name(prefix: &str, version: SchemaVersion, chain_hash: &ChainHash) -> String {
+pub(crate) fn get_name(prefix: &str, version: SchemaVersion, chain_hash: &ChainHash) -> String {
     format!("{prefix}{}-{version}", get_suffix(chain_hash))
 }
 

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::get_sibling_prefix;
 use crate::catch_up::{CatchUp, FOLLOW_INTERVAL};
+use crate::entry_indexes::extend_entry_index;
 use crate::hint_file::HintFile;
 use crate::run_cache::is_large;
 use crate::skipping_clones::SkipPreparation;
@@ -290,6 +291,8 @@ impl BuildJob {
         cache.follow_input(&input, guard)?;
         if is_followed {
             self.skip_preparation.advance(&store, &self.remote, &plan);
+            // Without the index, a clone decodes the entries itself.
+            extend_entry_index(&mirrors, &plan).ok();
         }
         Ok(if is_followed { PassOutcome::Propagated } else { PassOutcome::Ended })
     }

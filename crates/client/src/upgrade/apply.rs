@@ -3,9 +3,9 @@
 use std::mem::take;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, Conflict, HistoryError};
+use anabranch_history::{Branch, Conflict, EntryIndex, HistoryError};
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan};
-use anabranch_mirror::{CachedRun, Mirror, RunCache, VersionRange};
+use anabranch_mirror::{CachedRun, Mirror, RunCache, VersionRange, read_entry_index};
 use anabranch_protocol::Migrations;
 use anabranch_store::{ChunkHash, WriteGuard};
 use anabranch_table::SchemaVersion;
@@ -477,6 +477,17 @@ impl Migrator<'_> {
         let factory = CommitFactory::new(self.storage.get_options());
         let run = switch_version(&factory, workspace, self.file, self.plan, &run, edited_run)?;
         workspace.add_pins(pins).map(|()| run)
+    }
+}
+
+impl Workspace {
+    /// Returns the store's index of the entries before the running upgrade, or else before the last one.
+    pub(crate) fn find_entry_index(&self) -> Option<EntryIndex> {
+        let running = self.state.migration.as_ref().map(|it| (it.version, it.chain_hash));
+        let last = (self.get_version(), self.get_head().get_chain_hash());
+        running.into_iter().chain([last]).find_map(|(version, chain_hash)| {
+            read_entry_index(&self.stores.mirror_store, version, &chain_hash)
+        })
     }
 }
 

@@ -53,9 +53,18 @@ fn wait_until(description: &str, is_reached: impl Fn() -> bool) {
     }
 }
 
-fn count_references(remote: &Remote, prefix: &str) -> usize {
+fn list_reference_names(remote: &Remote, prefix: &str) -> Vec<String> {
     let store = DiskStore::open(Arc::new(OsFileSystem), &remote.get_store_directory().unwrap());
-    store.unwrap().list_references(prefix).unwrap().len()
+    store.unwrap().list_references(prefix).unwrap().into_iter().map(|(name, _)| name).collect()
+}
+
+fn count_references(remote: &Remote, prefix: &str) -> usize {
+    list_reference_names(remote, prefix).len()
+}
+
+fn count_chunk_bytes(remote: &Remote) -> u64 {
+    let store = DiskStore::open(Arc::new(OsFileSystem), &remote.get_store_directory().unwrap());
+    store.unwrap().get_usage().unwrap().total_bytes
 }
 
 /// Migrates the clone `name`, and returns the phases of its bulk work.
@@ -290,4 +299,56 @@ fn merge_of_work_from_before_two_upgrades_downloads_no_entry_that_the_store_has(
     assert!(report.bytes_received < 10_000, "{report:?}");
     assert_eq!(clone.query("SELECT count(*), sum(kind = 'edited') FROM events"), "30061|1");
     assert_converged(&remote, &[&clone, &late, &admin]);
+}
+
+#[test]
+fn daemon_leaves_no_work_over_the_missed_commits_to_clones_that_skip_a_version() {
+    let (remote, admin) = start_large_remote();
+    admin.commit_sql(
+        "INSERT INTO issues (id, title) SELECT id, hex(randomblob(100)) FROM events;
+         UPDATE issues SET title = '' WHERE id = 'a'",
+    );
+    admin.sync();
+    let [pending, conflicting, late] =
+        ["pending", "conflicting", "late"].map(|it| remote.create_clone(it));
+    pending.commit_sql("UPDATE issues SET title = 'pending' WHERE id = 'b'");
+    conflicting.commit_sql("UPDATE issues SET title = 'ours' WHERE id = 'a'");
+    late.commit_sql("UPDATE issues SET status = 'late' WHERE id LIKE 'n%00'");
+    run_with_daemon(&remote, || {
+        admin.migrate_to(2);
+        admin.push(SWITCH).unwrap();
+        late.migrate_and_sync(None, ConflictPolicy::Stop).unwrap();
+        admin.sync();
+        admin.commit_sql("UPDATE issues SET title = 'theirs' WHERE id = 'a' OR id LIKE 'n%50'");
+        admin.sync();
+        late.sync();
+        admin.migrate_to(3);
+        admin.push(STAGE).unwrap();
+        wait_until("the store has the initial run and the index", || {
+            let names = list_reference_names(&remote, "entry-index-");
+            count_references(&remote, "initial-run-") == 1
+                && names.iter().any(|name| name.ends_with("-3"))
+        });
+        admin.push(SWITCH).unwrap();
+        late.migrate_and_sync(None, ConflictPolicy::Stop).unwrap();
+    });
+    // Either clone would otherwise rewrite 300 leaves of 4 KiB.
+    for clone in [&pending, &conflicting] {
+        let size = count_chunk_bytes(&remote);
+        clone.migrate_from_remote();
+        let growth = count_chunk_bytes(&remote) - size;
+        assert!(growth < 128 << 10, "{growth}");
+    }
+    let query = "SELECT sum(status = 'late'), sum(title IN ('pending', 'ours')) FROM issues";
+    assert_eq!([&pending, &conflicting].map(|it| it.query(query)), ["300|1", "0|1"]);
+    conflicting.repository.sync(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+    assert_converged(&remote, &[&pending, &conflicting, &late, &admin]);
+    assert_eq!(admin.query(query), "300|2");
+
+    remote
+        .open_clone("daemon", remote.get_options())
+        .migrate_and_sync(None, ConflictPolicy::Stop)
+        .unwrap();
+    pending.collect_garbage(false).unwrap();
+    assert_eq!(["initial-run-", "entry-index-"].map(|it| count_references(&remote, it)), [0, 0]);
 }

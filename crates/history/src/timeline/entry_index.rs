@@ -246,7 +246,8 @@ impl IndexReader {
         }
         let indexes = self.index.list_entry_indexes(nodes, lookup).ok()?;
         let select_records = |&index: &u64| {
-            let mut log = read_records(nodes, &branch.log, index..=index, Direction::Forward, usize::MAX);
+            let mut log =
+                read_records(nodes, &branch.log, index..=index, Direction::Forward, usize::MAX);
             let (encoded, mut records) = (log.next()?.ok()?, RecordBlock::default());
             self.decoded_length.fetch_add(encoded.len() as u64, Ordering::Relaxed);
             let entry = Entry::from_record(&encoded).ok()?;

@@ -63,6 +63,22 @@ impl RecordBlock {
         });
     }
 
+    /// Returns the subject of each record.
+    pub fn list_subjects(&self) -> impl Iterator<Item = &[u8]> {
+        self.slots.iter().map(|slot| &self.bytes[slot.offset..][..slot.subject_length as usize])
+    }
+
+    /// Returns a block with the records of `subject` alone.
+    pub fn select_subject(&self, subject: &[u8]) -> Self {
+        let mut selected = Self::default();
+        for (slot, _) in self.slots.iter().zip(self.list_subjects()).filter(|it| it.1 == subject) {
+            let record = &self.bytes[slot.offset..][..slot.record_length as usize];
+            let (key, value) = record.split_at(subject.len() + POSITION_LENGTH);
+            selected.add_encoded(key, value);
+        }
+        selected
+    }
+
     pub fn concatenate(blocks: Vec<Self>) -> Self {
         let mut bytes = Vec::with_capacity(blocks.iter().map(|block| block.bytes.len()).sum());
         let mut slots = Vec::with_capacity(blocks.iter().map(|block| block.slots.len()).sum());

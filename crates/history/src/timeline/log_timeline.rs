@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 
 use super::copies::Excerpt;
+use super::entry_index::{EntryIndex, IndexReader};
 use super::records::{find_written_row, select_entry_records};
 use super::{Layer, Lookup, RecordBlock, RecordVisitor, Timeline, scan_layers};
 use crate::log_records::{find_last_excerpt, read_records};
@@ -25,6 +26,7 @@ const TASK_ENTRY_COUNT: usize = 64;
 #[derive(Default)]
 pub struct LogTimeline {
     indexed: RwLock<IndexedSuffix>,
+    index_reader: Option<Box<IndexReader>>,
 }
 
 impl LogTimeline {
@@ -52,9 +54,21 @@ impl LogTimeline {
         self.indexed = IndexedSuffix { selected_rows: Some(rows), ..Default::default() }.into();
     }
 
+    /// Returns this timeline, which then decodes only those entries of `index` that its lookups need.
+    /// An index of another log has no effect.
+    pub fn with_entry_index(mut self, index: Option<EntryIndex>) -> Self {
+        self.index_reader = index.map(|index| {
+            let selected_rows = self.indexed.get_mut().selected_rows.clone();
+            let indexed = IndexedSuffix { selected_rows, ..Default::default() }.into();
+            IndexReader::new(index, Self { indexed, index_reader: None }).into()
+        });
+        self
+    }
+
     /// Returns the number of records in memory.
     pub fn count_records(&self) -> usize {
-        self.indexed.read().layers.iter().map(Layer::get_record_count).sum()
+        self.indexed.read().layers.iter().map(Layer::get_record_count).sum::<usize>()
+            + self.index_reader.as_ref().map_or(0, |reader| reader.count_records())
     }
 }
 
@@ -205,6 +219,11 @@ impl Timeline for LogTimeline {
         lookup: &Lookup,
         visit: RecordVisitor,
     ) -> Result<()> {
+        let first_position = match &self.index_reader {
+            Some(reader) => reader.scan_start(nodes, branch, lookup, visit)?,
+            None => lookup.first_position,
+        };
+        let lookup = &Lookup { first_position, ..*lookup };
         loop {
             let indexed = self.indexed.read();
             if indexed.get_first_position(branch) <= lookup.first_position

@@ -5,6 +5,7 @@
 //! the same records, so the merge cannot tell them apart.
 
 mod copies;
+mod entry_index;
 mod layer;
 mod log_timeline;
 mod partition;
@@ -17,6 +18,7 @@ mod superseded_values;
 mod write_index;
 
 pub(crate) use copies::{Excerpt, SkippedCopies};
+pub use entry_index::EntryIndex;
 use layer::scan_layers;
 pub(crate) use layer::{Layer, RecordBlock};
 pub use log_timeline::LogTimeline;

@@ -5,6 +5,7 @@ mod branch_cost;
 mod choices;
 mod cost;
 mod deltas;
+mod entry_index;
 mod fixture;
 mod guard;
 mod guard_cost;

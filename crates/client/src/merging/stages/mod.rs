@@ -133,7 +133,11 @@ impl StageMerger<'_> {
         let (history, head) = (self.update.get_history(), self.update.get_head());
         let (cached, tip) = (&mut self.timelines.borrow_mut()[stage.index], stage.start.get_tip());
         cached.take_if(|(cached_tip, _)| *cached_tip != tip);
-        let create = || (tip, LogTimeline::for_commits(history, head, stage.commits).into());
+        let create = || {
+            let timeline = LogTimeline::for_commits(history, head, stage.commits);
+            let index = (!stage.commits.is_empty()).then(|| self.update.find_entry_index());
+            (tip, timeline.with_entry_index(index.flatten()).into())
+        };
         Rc::clone(&cached.get_or_insert_with(create).1)
     }
 

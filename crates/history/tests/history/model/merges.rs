@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 
 use super::migration::Migration;
 use super::world::{Policy, Remote, Replica, State, World};
+use crate::entry_index::ComparingTimeline;
 
 /// A merge of `incoming` into a branch of the remote, as a clone runs it.
 struct Merge {
@@ -201,11 +202,12 @@ impl World {
         commits: &[Commit],
         incoming_side: Side,
     ) -> Merge {
-        let timeline: Box<dyn Timeline> = match self.oracle.log.commits.len() % 3 {
-            0 => Box::new(self.branches[branch_index].index.clone()),
+        let mut target = self.read_branch(branch_index);
+        let timeline: Box<dyn Timeline> = match self.oracle.log.commits.len() % 12 {
+            0 | 3 | 6 | 9 => Box::new(self.branches[branch_index].index.clone()),
+            7 => Box::new(ComparingTimeline::new(&self.history, &target.state.head)),
             _ => Box::new(LogTimeline::default()),
         };
-        let mut target = self.read_branch(branch_index);
         target.pending =
             self.history.list_missing_commits(&target.state.head, &*timeline, commits).unwrap();
         Merge { target, incoming: incoming.clone(), incoming_side, timeline }

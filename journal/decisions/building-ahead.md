@@ -63,7 +63,7 @@ collection when the old version goes, so a series of rekeys would never be colle
 
 ## What is left
 
-- **A clone with pending commits indexes every commit that it lacks**, as in any pull, at about 12 µs each.
+- **A clone with pending commits indexed every commit that it lacked**, at about 12 µs each. The daemon [now does that once](skipping-a-version.md).
 - **A clone whose work conflicts with commits before the switch** cannot pull them, so the run is propagated backward over its backlog: 270 ms and 14 MB for
   3,400 commits. Above a sixteenth of a table's rows the step runs again in bulk. The shared store only lets clones at the same entry share those bytes.
   Showing the pulled rows under the clone's own writes would avoid it, but a later commit would then descend from both sides and hide the conflict. Deltas

@@ -76,4 +76,4 @@ That run has no daemon and no disk, so the effects of the pause and of the bulk 
 ## What is left
 
 - This work left the bytes of a late commit unchanged. The base and the lineage have since [got deltas](deltas-for-late-rows.md), and the daemon no longer composes older versions.
-- A `migrate` with pending commits still decodes every commit that its clone has missed. That took 1.2 to 1.4 s for clones that skipped a version at 555 commits a second.
+- A `migrate` with pending commits still decoded every commit that its clone had missed. That took 1.2 to 1.4 s for clones that [skipped a version](skipping-a-version.md) at 555 commits a second.

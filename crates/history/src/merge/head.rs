@@ -26,8 +26,13 @@ use crate::{BulkWrite, Conflict, Entry, Result, RowDelta, TableWrites};
 /// The head changes of one version, as an entry records them.
 type HeadEffects = BTreeMap<TableId, TreeEffect<Option<RowDelta>>>;
 
-/// The head of an earlier merge of the same commits, and the rows that were written since.
-pub(super) type PreparedHead<'a> = (Snapshot, &'a [RowId]);
+/// The result of an earlier merge of the same commits.
+pub(super) struct PreparedHead {
+    pub head: Snapshot,
+    pub effects: HeadEffects,
+    /// The rows that other commits have written since.
+    pub written_rows: Vec<RowId>,
+}
 
 struct KnownEffects<'a> {
     /// For each table whose changed rows are all known.
@@ -86,14 +91,14 @@ impl HeadMerger<'_> {
         let RowMerger { history, branch, version, .. } = self.rows;
         let nodes = history.get_nodes();
         let current = history.get_head_at(branch, version)?;
-        let (prepared_head, written_rows) = prepared.unzip();
-        let is_prepared = prepared_head.is_some();
+        let written_rows = prepared.as_ref().map(|it| &it.written_rows[..]);
         let mut work = self.plan_work(&current, rebased, written_rows)?;
         for TableWork { keys, .. } in work.values_mut() {
             // Among equal keys a rebased one is first, and the first is kept.
             keys.sort_unstable_by(|left, right| (&left.0, right.1).cmp(&(&right.0, left.1)));
             keys.dedup_by(|left, right| left.0 == right.0);
         }
+        let (prepared_head, prepared_effects) = prepared.map(|it| (it.head, it.effects)).unzip();
         let start = prepared_head.unwrap_or_else(|| current.clone());
 
         let row_count = work.values().map(|work| work.keys.len()).sum();
@@ -133,10 +138,12 @@ impl HeadMerger<'_> {
             return Ok((current, Err(conflicts)));
         }
         let mut head = start.clone();
-        let known_changes = if is_prepared { &[][..] } else { &listed };
         let (applied, known_effects) = run_both(
             || head.apply_changes(nodes, &listed),
-            || self.list_known_effects(&current, known_changes),
+            || match prepared_effects {
+                Some(effects) => self.update_effects([&current, &start], effects, &work, &listed),
+                None => self.list_known_effects(&current, &listed),
+            },
         );
         applied?;
         for (table_id, rows) in &streamed {
@@ -314,6 +321,45 @@ impl HeadMerger<'_> {
             overrides.insert(*table_id, list_overrides(table, changes, deltas.unwrap_or_default()));
         }
         Ok(KnownEffects { overrides, implied })
+    }
+
+    /// Like [`Self::list_known_effects`], from the `effects` of the merge that produced `start`. They still hold
+    /// for every row outside `work`, whose `changes` to `start` give the new head.
+    fn update_effects(
+        &self,
+        [current, start]: [&Snapshot; 2],
+        mut effects: HeadEffects,
+        work: &BTreeMap<TableId, TableWork>,
+        changes: &[(TableId, Vec<RowChange>)],
+    ) -> Result<KnownEffects<'_>> {
+        let mut known = self.list_known_effects(current, &[])?;
+        for table in current.schema.tables.values() {
+            let mut overrides = match effects.remove(&table.id) {
+                Some(TreeEffect::Replace { .. }) => continue,
+                Some(TreeEffect::Keys(overrides)) => overrides,
+                None => Vec::new(),
+            };
+            let keys = work.get(&table.id).map_or(&[][..], |work| &work.keys);
+            let changes = changes.iter().find(|it| it.0 == table.id).map_or(&[][..], |it| &it.1);
+            let read_row =
+                |head: &Snapshot, key| head.get_row(self.rows.reader.nodes, table.id, key);
+            let mut head_changes = Vec::new();
+            for (key, _) in keys {
+                let after = match changes.binary_search_by(|change| change.key.cmp(key)) {
+                    Ok(index) => changes[index].after.clone(),
+                    Err(_) => read_row(start, key)?,
+                };
+                let change = RowChange { key: key.clone(), before: read_row(current, key)?, after };
+                head_changes.extend((change.before != change.after).then_some(change));
+            }
+            let implied = known.implied.remove(&table.id).unwrap_or_default();
+            let implied = keys.iter().filter_map(|(key, _)| Some((key, *implied.get(key)?)));
+            overrides.retain(|(key, _)| keys.binary_search_by(|it| it.0.cmp(key)).is_err());
+            overrides.extend(list_overrides(table, &head_changes, implied.collect()));
+            overrides.sort_by(|left, right| left.0.cmp(&right.0));
+            known.overrides.insert(table.id, overrides);
+        }
+        Ok(known)
     }
 
     fn compute_effects(

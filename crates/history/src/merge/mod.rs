@@ -64,6 +64,7 @@ use self::row::RowMerger;
 pub(crate) use self::three_way::merge_cells;
 pub use self::three_way::merge_rows;
 pub(crate) use self::window::visit_entries;
+use self::window::{WrittenRows, list_written_rows};
 use self::write_check::WriteCheck;
 pub(crate) use self::writes::WriteReader;
 use crate::base_view::LineageView;
@@ -163,6 +164,7 @@ pub struct Merged {
     pub(crate) records: Layer,
     /// Present if the entry changes the base of the newest version.
     rebase: Option<Arc<RebaseSummary>>,
+    parent_ends: placement::ParentEnds,
 }
 
 /// The conflicts of the oldest version that has any.
@@ -202,7 +204,9 @@ impl History {
     ) -> Result<MergeOutcome> {
         let nodes = self.get_nodes();
         let mut reader = TimelineReader::new(self, branch, timeline);
-        let commits = placement::place_commits(&reader, request.commits, request.token_ids)?;
+        let prepared = request.prepared.map(|prepared| &prepared.merged);
+        let (commits, parent_ends) =
+            placement::place_commits(&reader, request.commits, request.token_ids, prepared)?;
         if commits.is_empty() && request.upgrades.is_empty() {
             return Ok(MergeOutcome::Unchanged);
         }
@@ -285,7 +289,7 @@ impl History {
                 let mut records = RecordBlock::default();
                 list_effect_records(&entry, &mut records);
                 let records = reader.incoming.merge(&Layer::new(records, entry.get_end_position()));
-                let merged = Merged { branch, entry, staged_run, records, rebase };
+                let merged = Merged { branch, entry, staged_run, records, rebase, parent_ends };
                 Ok(MergeOutcome::Merged(Box::new(merged)))
             }
             Err(mut conflicts) => {
@@ -304,7 +308,7 @@ impl History {
         commits: &[Commit],
     ) -> Result<Vec<Commit>> {
         let reader = TimelineReader::new(self, branch, timeline);
-        let placed = placement::place_commits(&reader, commits, &[])?;
+        let (placed, _) = placement::place_commits(&reader, commits, &[], None)?;
         Ok(placed.into_iter().map(|accepted| accepted.commit).collect())
     }
 
@@ -335,7 +339,7 @@ pub(crate) fn index_commits<'a>(
     request: MergeRequest,
 ) -> Result<(TimelineReader<'a>, Entry)> {
     let mut reader = TimelineReader::new(history, branch, timeline);
-    let commits = placement::place_commits(&reader, request.commits, request.token_ids)?;
+    let (commits, _) = placement::place_commits(&reader, request.commits, request.token_ids, None)?;
     let entry = Entry { commits, ..Entry::new(branch, request.time) };
     let mut records = RecordBlock::default();
     list_entry_records(&entry, &mut records);
@@ -467,23 +471,28 @@ impl Merger<'_> {
     fn merge_prepared(&mut self, prepared: &Merged) -> Result<OrConflicts<Vec<VersionEffect>>> {
         let version = self.output.get_version();
         let mut effects = prepared.entry.effects.clone();
-        let (base, observers) =
-            effects.pop().map(|effect| (effect.base, effect.observers)).unwrap_or_default();
+        let (base, head_effects, observers) =
+            effects.pop().map(|it| (it.base, it.head, it.observers)).unwrap_or_default();
         let current_head = self.output.get_state(version)?.head.clone();
         let prepared_head = self.history.get_head(&prepared.branch)?;
         self.output.versions.clone_from(&prepared.branch.versions);
         self.output.lineage.clone_from(&prepared.branch.lineage);
         self.output.get_state_mut(version)?.head = current_head;
 
-        let mut written = window::scan_window(self.reader, version, prepared.entry.first_position)?;
-        written.rows.retain(|row| self.related.as_ref().is_none_or(|it| it.contains(&row.table)));
-        let (mut rebased, mut unchecked_rows) = (RebasedRows::default(), written.rows.clone());
-        if let Some(summary) = self.rebase.as_ref().filter(|_| !written.rows.is_empty()) {
-            let related = self.history.list_related_tables(&self.output, self.request.commits)?;
-            unchecked_rows.retain(|row| related.contains(&row.table));
-            rebased = summary.select_rows(self.reader, &unchecked_rows)?;
+        let WrittenRows { rows: mut written_rows, reference_rows: mut unchecked_rows } =
+            list_written_rows(self.reader, &prepared_head.schema, prepared.entry.first_position)?;
+        for rows in [&mut written_rows, &mut unchecked_rows] {
+            rows.retain(|row| self.related.as_ref().is_none_or(|it| it.contains(&row.table)));
         }
-        let prepared = ((prepared_head, &written.rows[..]), &unchecked_rows[..]);
+        let mut rebased = RebasedRows::default();
+        if let Some(summary) = self.rebase.as_ref().filter(|_| !written_rows.is_empty()) {
+            let related = self.history.list_related_tables(&self.output, self.request.commits)?;
+            let is_related = |row: &&RowId| related.contains(&row.table);
+            unchecked_rows.retain(|row| is_related(&row));
+            rebased = summary.select_rows(self.reader, written_rows.iter().filter(is_related))?;
+        }
+        let head = PreparedHead { head: prepared_head, effects: head_effects, written_rows };
+        let prepared = (head, &unchecked_rows[..]);
         let effect = self.merge_head(version, base, &mut rebased, Some(prepared))?;
         Ok(effect.map(|mut effect| {
             effect.observers.extend(observers);
@@ -491,8 +500,8 @@ impl Merger<'_> {
         }))
     }
 
-    /// `prepared` has the head of an earlier merge of the same commits with the rows written since, and
-    /// those of them that can meet the commits.
+    /// `prepared` has the head of an earlier merge of the same commits, and those of the rows written since
+    /// whose references can meet the commits.
     fn merge_head(
         &mut self,
         version: SchemaVersion,

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anabranch_tree::map_batch;
 
 use self::repetitions::{Repetition, RepetitionFinder};
-use super::PARALLEL_ROW_COUNT;
+use super::{Merged, PARALLEL_ROW_COUNT};
 use crate::stamp::{Sequence, Stamp};
 use crate::timeline::{Timeline, TimelineReader, get_loss_time};
 use crate::{
@@ -20,19 +20,33 @@ use crate::{
     HistoryError, Parent, Result,
 };
 
-/// Returns the commits that the branch lacks, in order, as the next commits of its log.
+/// The position after each entry of the log that is a parent of an incoming commit.
+pub(super) type ParentEnds = HashMap<EntryReference, u64>;
+
+/// Returns the commits that the branch lacks, in order, as the next commits of its log. The lookups of
+/// `prepared` are not repeated.
 pub(super) fn place_commits(
     reader: &TimelineReader,
     commits: &[Commit],
     token_ids: &[Option<u64>],
-) -> Result<Vec<AcceptedCommit>> {
-    let (accepted, repetitions) = assign_positions(reader, commits, token_ids)?;
+    prepared: Option<&Merged>,
+) -> Result<(Vec<AcceptedCommit>, ParentEnds)> {
+    let mut assigner = PositionAssigner::new(reader, commits);
+    if let Some(Merged { entry, parent_ends, .. }) = prepared
+        && reader.branch.contains_entry(reader.nodes, &entry.previous)?
+    {
+        assigner.parent_ends.clone_from(parent_ends);
+        let ids = entry.commits.iter().map(|accepted| accepted.commit.id());
+        assigner.absent_commits = (ids.collect(), entry.first_position);
+    }
+    let repetitions = assign_positions(&mut assigner, commits, token_ids)?;
+    let PositionAssigner { accepted, parent_ends, .. } = assigner;
     let mut ids = accepted.iter().map(|accepted| accepted.commit.id());
     match ids.find_map(|id| Some((id, repetitions.get(&id)?.other))) {
         Some((commit, other)) if !reader.allows_repetitions => {
             Err(HistoryError::RepeatedCommit { commit, other })
         }
-        _ => Ok(accepted),
+        _ => Ok((accepted, parent_ends)),
     }
 }
 
@@ -45,9 +59,11 @@ impl History {
         timeline: &dyn Timeline,
         commits: &[Commit],
     ) -> Result<Vec<(Commit, Option<Repetition>)>> {
-        let (accepted, repetitions) =
-            assign_positions(&TimelineReader::new(self, branch, timeline), commits, &[])?;
-        Ok(accepted
+        let reader = TimelineReader::new(self, branch, timeline);
+        let mut assigner = PositionAssigner::new(&reader, commits);
+        let repetitions = assign_positions(&mut assigner, commits, &[])?;
+        Ok(assigner
+            .accepted
             .into_iter()
             .map(|it| (it.commit.clone(), repetitions.get(&it.commit.id()).copied()))
             .collect())
@@ -55,12 +71,12 @@ impl History {
 }
 
 fn assign_positions(
-    reader: &TimelineReader,
+    assigner: &mut PositionAssigner,
     commits: &[Commit],
     token_ids: &[Option<u64>],
-) -> Result<(Vec<AcceptedCommit>, HashMap<CommitId, Repetition>)> {
+) -> Result<HashMap<CommitId, Repetition>> {
+    let reader = assigner.reader;
     reader.remote.iter().for_each(|remote| remote.set_incoming(commits));
-    let mut assigner = PositionAssigner::new(reader, commits);
     let (mut finder, mut repetitions) = (RepetitionFinder::new(commits), HashMap::new());
     let ids: HashSet<_> = commits.iter().map(Commit::id).collect();
     let look_up_independent = |commit: &Commit| {
@@ -80,7 +96,10 @@ fn assign_positions(
                 assigner.stamps.insert(stamp.id, stamp);
             }
             Lookup::Absent(parents, min_position) => {
-                let first_position = finder.find_first_position(commit, &parents, min_position);
+                let mut first_position = finder.find_first_position(commit, &parents, min_position);
+                if commit.list_replacements().is_empty() {
+                    first_position = first_position.max(assigner.get_absence_end(&commit.id()));
+                }
                 assigner.append_commit(commit, parents, token_ids.get(index).copied().flatten());
                 let (stamps, id) = (&assigner.stamps, commit.id());
                 let repetition = finder.find_repetition(
@@ -93,7 +112,7 @@ fn assign_positions(
             }
         }
     }
-    Ok((assigner.accepted, repetitions))
+    Ok(repetitions)
 }
 
 /// What the log says about one incoming commit.
@@ -106,9 +125,12 @@ enum Lookup {
 }
 
 /// The parents of one commit, as the log has them.
+#[derive(Default)]
 struct Parents {
     /// The position after the last parent that is an entry of the log itself.
     prefix: u64,
+    /// Those entries, each with the position after it.
+    entry_ends: Vec<(EntryReference, u64)>,
     /// The other parents.
     commits: Vec<ParentCommit>,
     /// The position and the sequence of each parent whose sequence the commit could continue.
@@ -150,6 +172,9 @@ struct PositionAssigner<'a> {
     /// The positions of the commits whose sequence an incoming commit continues.
     continued: HashSet<u64>,
     accepted: Vec<AcceptedCommit>,
+    parent_ends: ParentEnds,
+    /// Commits, and a position below which the log has neither them nor a repetition of them.
+    absent_commits: (HashSet<CommitId>, u64),
     /// The parents of each of the last copied commits, whose header has not been placed yet.
     parents_before_header: Vec<Vec<ParentCommit>>,
 }
@@ -166,6 +191,8 @@ impl<'a> PositionAssigner<'a> {
             graft_end_position: reader.branch.end_position.into(),
             continued: HashSet::new(),
             accepted: Vec::new(),
+            parent_ends: ParentEnds::new(),
+            absent_commits: Default::default(),
             parents_before_header: Vec::new(),
         }
     }
@@ -174,8 +201,15 @@ impl<'a> PositionAssigner<'a> {
         self.reader.branch.end_position + self.accepted.len() as u64
     }
 
+    /// Returns the position from which the log can have the commit with `id`, by an earlier placement.
+    fn get_absence_end(&self, id: &CommitId) -> u64 {
+        let (ids, end_position) = &self.absent_commits;
+        if ids.contains(id) { *end_position } else { 0 }
+    }
+
     fn append_commit(&mut self, commit: &Commit, parents: Parents, token_id: Option<u64>) {
         let (id, position) = (commit.id(), self.get_next_position());
+        self.parent_ends.extend(parents.entry_ends.iter().copied());
         let continued = parents.sequence_ends.iter().find(|(end, _)| self.continued.insert(*end));
         let first = continued.map_or(position, |(_, sequence)| sequence.first);
         let (ancestors, source) = match commit.is_header() {
@@ -253,7 +287,8 @@ impl<'a> PositionAssigner<'a> {
         }
         let mut parents = self.find_parents(commit)?;
         let min_position = self.find_min_position(&parents)?;
-        if let Some(stamp) = self.reader.find_commit(&id, min_position)? {
+        let first_position = min_position.max(self.get_absence_end(&id));
+        if let Some(stamp) = self.reader.find_commit(&id, first_position)? {
             self.reader.budget.reserve(stamp.ancestors.get_size())?;
             return Ok(Lookup::Present(stamp));
         }
@@ -291,7 +326,7 @@ impl<'a> PositionAssigner<'a> {
     }
 
     fn find_parents(&self, commit: &Commit) -> Result<Parents> {
-        let mut parents = Parents { prefix: 0, commits: Vec::new(), sequence_ends: Vec::new() };
+        let mut parents = Parents::default();
         // The first parent is the last entry that the author had, and the others follow it.
         let mut search_position = None;
         for parent in &commit.parents {
@@ -302,6 +337,7 @@ impl<'a> PositionAssigner<'a> {
                 && let Some(end_position) = self.find_entry_end(entry)?
             {
                 parents.prefix = parents.prefix.max(end_position);
+                parents.entry_ends.push((*entry, end_position));
                 search_position.get_or_insert(end_position);
                 continue;
             } else {
@@ -320,7 +356,10 @@ impl<'a> PositionAssigner<'a> {
 
     /// Returns the position after `entry`, if it is an entry of the branch's own log.
     fn find_entry_end(&self, entry: &EntryReference) -> Result<Option<u64>> {
-        self.reader.branch.find_position_after(self.reader.nodes, entry)
+        match self.parent_ends.get(entry) {
+            Some(&end_position) => Ok(Some(end_position)),
+            None => self.reader.branch.find_position_after(self.reader.nodes, entry),
+        }
     }
 
     /// Returns the stamp of the commit with `id`, or else of its graft. A clone reads its log as far

@@ -55,10 +55,15 @@ impl RebaseSummary {
 
     /// Returns those of `written` that a merge into the branch of `reader` rebases. They must be rows of
     /// related tables.
-    pub fn select_rows(&self, reader: &TimelineReader, written: &[RowId]) -> Result<RebasedRows> {
+    pub fn select_rows<'a>(
+        &self,
+        reader: &TimelineReader,
+        written: impl Iterator<Item = &'a RowId>,
+    ) -> Result<RebasedRows> {
         let Self { version, ref rebased, end_position } = *self;
         let listed = rebased.rows.get(&version);
-        let (mut rows, others): (BTreeSet<_>, BTreeSet<_>) = (written.iter().cloned())
+        let (mut rows, others): (BTreeSet<_>, BTreeSet<_>) = written
+            .cloned()
             .partition(|row| rebased.is_unbounded || listed.is_some_and(|it| it.contains(row)));
         for (source_version, source) in rebased.moved_sources.iter().filter(|_| !others.is_empty())
         {

@@ -3,14 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{RowId, SchemaVersion, TableId};
+use anabranch_table::{ColumnId, RowId, Schema, SchemaVersion, TableId};
 use anabranch_tree::{Edit, NodeStore, Tree, persist_trees};
 use itertools::Itertools;
 
 use super::PreparedMerge;
 use crate::effect::RedirectScope;
+use crate::omitted_write::WriteSummary;
 use crate::timeline::TimelineReader;
-use crate::{Branch, BulkWrite, Entry, History, Result, TableWrites};
+use crate::{AcceptedCommit, Branch, BulkWrite, Changeset, Entry, History, Result, TableWrites};
 
 /// A long window lists at most this many times the rows of the largest write that is not a bulk write.
 const SPILL_FACTOR: usize = 50;
@@ -56,21 +57,52 @@ impl Window {
     }
 }
 
-/// Returns what the branch's entries wrote at `version`, from the one that has `first_position`.
-pub(super) fn scan_window(
-    reader: &TimelineReader,
-    version: SchemaVersion,
-    first_position: u64,
-) -> Result<Window> {
-    let mut window = Window::default();
-    visit_entries(reader.nodes, reader.branch, first_position, |entry| {
-        window.add_entry(entry, version)
-    })?;
-    Ok(window)
+/// The rows that the commits from some position on have written or amended, once for each listed write.
+#[derive(Default)]
+pub(super) struct WrittenRows {
+    pub rows: Vec<RowId>,
+    /// Those of `rows` whose write can change a reference or its parent. The others are ordinary updates of
+    /// columns that belong to neither end of a foreign key.
+    pub reference_rows: Vec<RowId>,
 }
 
-/// Like [`scan_window`], in bounded memory. The rows that the window does not list are the keys of the
-/// returned trees, which are written without a sync.
+/// Returns the rows that the branch's entries wrote at the version of `schema`, from the one that has
+/// `first_position`.
+pub(super) fn list_written_rows(
+    reader: &TimelineReader,
+    schema: &Schema,
+    first_position: u64,
+) -> Result<WrittenRows> {
+    let mut reference_columns = BTreeMap::<TableId, Vec<ColumnId>>::new();
+    for table in schema.tables.values() {
+        for key in &table.foreign_keys {
+            reference_columns.entry(table.id).or_default().extend(&key.columns);
+            reference_columns.entry(key.parent_table).or_default().extend(&key.parent_columns);
+        }
+    }
+    let mut written = WrittenRows::default();
+    visit_entries(reader.nodes, reader.branch, first_position, |entry| {
+        for AcceptedCommit { commit, .. } in &entry.commits {
+            let changesets = commit.list_affected_changesets();
+            let changesets = changesets.filter(|it| it.version == schema.version);
+            for (row, write) in changesets.flat_map(Changeset::list_row_writes) {
+                if let Some(columns) = reference_columns.get(&row.table)
+                    && (!commit.amendments.is_empty()
+                        || !write.is_cell_edit()
+                        || WriteSummary::from_delta(&write.delta).may_write(columns))
+                {
+                    written.reference_rows.push(row.clone());
+                }
+                written.rows.push(row);
+            }
+        }
+    })?;
+    Ok(written)
+}
+
+/// Returns what the branch's entries wrote at `version`, from the one that has `first_position`, in bounded
+/// memory. The rows that the window does not list are the keys of the returned trees, which are written
+/// without a sync.
 pub(super) fn scan_long_window(
     history: &History,
     reader: &TimelineReader,

@@ -239,9 +239,7 @@ fn preparation_survives_late_and_bulk_commits_only_to_unrelated_tables() {
     }
 }
 
-/// An open bug, which bounds the leader's rate of late commits. See `journal/decisions/late-waves.md`.
 #[test]
-#[should_panic(expected = "the catch-up repeats work of the late commits")]
 fn catch_up_of_a_preparation_costs_only_the_commits_that_have_passed_it() {
     let old = create_database();
     let new = old.migrate("ALTER TABLE issues ADD COLUMN size INTEGER DEFAULT 0");

@@ -19,8 +19,8 @@ pub(in crate::merge) struct AffectedKeys<'a> {
     pub rows: &'a RowMerger<'a>,
     /// Present if the merge creates or changes the version's base.
     pub migrated: Option<&'a RebasedRows>,
-    /// If an earlier merge has accepted the same commits, the rows that were written since. No other key
-    /// is then listed.
+    /// If an earlier merge has accepted the same commits, the rows whose references or referenced values
+    /// may have been written since. No other key is then listed.
     pub unchecked_rows: Option<&'a [RowId]>,
 }
 

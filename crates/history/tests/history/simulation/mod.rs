@@ -45,7 +45,7 @@ const EXPECTED_EXCUSES: &[(&str, u64)] = &[
     ("conflicts for a removed row with a late update", 194),
     ("conflicts for a reused key", 690),
     ("conflicts for a row with an amended source", 12),
-    ("conflicts for an amended row", 18408),
+    ("conflicts for an amended row", 18409),
     ("omissions beside a conflict on such a key", 183),
 ];
 const MAX_THREAD_COUNT: usize = 12;

@@ -11,7 +11,10 @@ use super::PreparedMerge;
 use crate::effect::RedirectScope;
 use crate::omitted_write::WriteSummary;
 use crate::timeline::TimelineReader;
-use crate::{AcceptedCommit, Branch, BulkWrite, Changeset, Entry, History, Result, TableWrites};
+use crate::{
+    AcceptedCommit, Branch, BulkWrite, Changeset, Commit, Entry, History, Result, RowWrite,
+    TableWrites,
+};
 
 /// A long window lists at most this many times the rows of the largest write that is not a bulk write.
 const SPILL_FACTOR: usize = 50;
@@ -66,6 +69,17 @@ pub(super) struct WrittenRows {
     pub reference_rows: Vec<RowId>,
 }
 
+/// Returns `false` if `write`, which `commit` makes or amends, is an ordinary update outside `columns`.
+pub(super) fn may_change_reference(
+    commit: &Commit,
+    write: &RowWrite,
+    columns: &[ColumnId],
+) -> bool {
+    !commit.amendments.is_empty()
+        || !write.is_cell_edit()
+        || WriteSummary::from_delta(&write.delta).may_write(columns)
+}
+
 /// Returns the rows that the branch's entries wrote at the version of `schema`, from the one that has
 /// `first_position`.
 pub(super) fn list_written_rows(
@@ -87,9 +101,7 @@ pub(super) fn list_written_rows(
             let changesets = changesets.filter(|it| it.version == schema.version);
             for (row, write) in changesets.flat_map(Changeset::list_row_writes) {
                 if let Some(columns) = reference_columns.get(&row.table)
-                    && (!commit.amendments.is_empty()
-                        || !write.is_cell_edit()
-                        || WriteSummary::from_delta(&write.delta).may_write(columns))
+                    && may_change_reference(commit, write, columns)
                 {
                     written.reference_rows.push(row.clone());
                 }

@@ -184,6 +184,90 @@ fn catch_up_reads_no_history_of_rows_that_only_others_write() {
     }
 }
 
+/// Returns a database whose comments refer to `issue_count` issues.
+fn create_comments(issue_count: usize) -> Database {
+    let schema = format!(
+        "{SCHEMA}; CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues (id))"
+    );
+    let insert = format_insert(1, issue_count + 1);
+    Database::new(&schema)
+        .execute(&format!("{insert}; INSERT INTO comments SELECT id, id FROM issues WHERE id > 1"))
+}
+
+#[test]
+fn catch_up_reads_no_history_of_parents_whose_cells_others_edit() {
+    let old = create_comments(2);
+    let late = [old.commit("UPDATE issues SET title = 'late' WHERE id = 2")];
+    let mut remote = old.migrate(BACKFILL).execute("DELETE FROM issues WHERE id = 1");
+    let increment = "UPDATE issues SET hits = hits + 1 WHERE id = 3";
+    let read_counts = [20, 100].map(|update_count| {
+        (0..update_count).for_each(|_| remote = remote.execute(increment));
+        let prepared = prepare_commit(&remote, &late[0]);
+        remote = remote.execute(increment);
+        let (merged, read_count) = measure_merge(&remote, &late, Some(&prepared));
+        assert_equal_rows(&merged, &remote.merge(late[0].clone()));
+        read_count
+    });
+    assert_eq!(read_counts[0], read_counts[1]);
+}
+
+#[test]
+fn late_edits_of_parents_cost_no_more_after_another_parent_is_deleted() {
+    let old = create_comments(200);
+    let late = [old.commit("UPDATE issues SET title = 'late' WHERE id > 1")];
+    let [plain, after_delete] =
+        ["UPDATE issues SET hits = 1", "DELETE FROM issues"].map(|statement| {
+            let remote = old.migrate(BACKFILL).execute(&format!("{statement} WHERE id = 1"));
+            let budget = Arc::new(WorkBudget::new(u64::MAX));
+            let nodes = remote.history.get_nodes().with_budget(&budget);
+            measure_merge(
+                &Database { history: remote.history.with_nodes(&nodes), ..remote },
+                &late,
+                None,
+            );
+            budget.get_work()
+        });
+    assert!(after_delete < plain + 100, "{plain} and {after_delete}");
+}
+
+#[test]
+fn catch_up_gives_the_entry_or_the_conflicts_of_a_merge_without_preparation() {
+    let old = create_comments(3);
+    let new = old.migrate(BACKFILL);
+    let statements = [
+        "UPDATE issues SET hits = hits + 1",
+        "UPDATE issues SET hits = hits - 1 WHERE id = 2",
+        "UPDATE issues SET title = 'other' WHERE id = 2",
+        "DELETE FROM issues WHERE id = 1",
+        "DELETE FROM issues WHERE id = 1; INSERT INTO issues (id, title) VALUES (1, 'reinserted')",
+        "UPDATE issues SET id = 9 WHERE id = 1; INSERT INTO issues (id, title) VALUES (1, 'reused')",
+        "INSERT INTO comments VALUES (9, 1)",
+        "UPDATE comments SET issue = 1 WHERE id = 2",
+    ];
+    for (author, own, other) in itertools::iproduct!([&old, &new], statements, statements) {
+        let commits = [author.commit(own)];
+        let (prepared, remote) = (prepare_commit(&new, &commits[0]), new.execute(other));
+        let [caught_up, expected] = [Some(&prepared), None].map(|prepared| {
+            let request = MergeRequest {
+                commits: &commits,
+                prepared,
+                checks_late_commits: true,
+                ..MergeRequest::default()
+            };
+            match remote
+                .history
+                .merge(&remote.branch, &remote.build_write_index(), request)
+                .unwrap()
+            {
+                MergeOutcome::Merged(merged) => Ok(Some(merged.entry)),
+                MergeOutcome::Unchanged => Ok(None),
+                MergeOutcome::Conflicted(result) => Err(result.conflicts),
+            }
+        });
+        assert_eq!(caught_up, expected, "{own}; after {other}");
+    }
+}
+
 #[test]
 fn catch_up_finds_the_conflict_with_a_write_since_the_preparation() {
     for (migration, kind) in [(BACKFILL, ConflictKind::Cell), (REKEY, ConflictKind::Moved)] {

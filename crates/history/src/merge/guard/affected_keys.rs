@@ -7,9 +7,9 @@ use anabranch_tree::LayeredTree;
 
 use crate::merge::rebase::RebasedRows;
 use crate::merge::row::RowMerger;
-use crate::merge::window::list_entries;
+use crate::merge::window::{list_entries, may_change_reference};
 use crate::omitted_write::WriteSummary;
-use crate::{Entry, Result, RowDelta, TableWrites};
+use crate::{AcceptedCommit, Entry, Result, RowDelta, TableWrites};
 
 type KeyVisitor<'a> = &'a mut dyn FnMut(&Key) -> Result<()>;
 
@@ -140,6 +140,22 @@ impl<'a> AffectedKeys<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the keys of `table` that the incoming commits write at any version, other than by an ordinary
+    /// update outside its primary key, or amend. Returns `None` if a bulk write leaves them unlisted.
+    pub fn list_structural_keys(self, table: &TableSchema) -> Option<BTreeSet<&'a Key>> {
+        let mut keys = BTreeSet::new();
+        for AcceptedCommit { commit, .. } in &self.rows.entry.commits {
+            let tables = commit.list_affected_changesets().flat_map(|it| &it.tables);
+            for (_, writes) in tables.filter(|it| it.0 == table.id) {
+                let TableWrites::Rows(writes) = writes else { return None };
+                let writes =
+                    writes.iter().filter(|it| may_change_reference(commit, it, &table.primary_key));
+                keys.extend(writes.map(|write| &write.key));
+            }
+        }
+        Some(keys)
     }
 
     /// Visits the keys of `table` whose sources the incoming commits affect.

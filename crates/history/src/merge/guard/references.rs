@@ -7,8 +7,8 @@
 mod authors;
 mod concurrent_updates;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{
     ColumnId, ForeignKey, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value,
@@ -163,7 +163,7 @@ impl ParentCache {
     }
 }
 
-impl ReferenceCheck<'_> {
+impl<'a> ReferenceCheck<'a> {
     fn check_written_children(&mut self) -> Result<()> {
         let Self { keys, child, foreign_key, .. } = *self;
         if !self.may_table_have_changed()? {
@@ -207,7 +207,7 @@ impl ReferenceCheck<'_> {
         if !self.may_table_have_changed()? {
             return Ok(());
         }
-        let nodes = check.rows.reader.nodes;
+        let (nodes, candidates) = (check.rows.reader.nodes, self.list_new_parent_candidates()?);
         // With `is_logged`, the incoming commits may have changed the children instead.
         let mut check_parent = |key: &Key, is_logged: bool| {
             let Some(row) = check.head.get_row(nodes, parent.id, key)? else { return Ok(()) };
@@ -233,7 +233,25 @@ impl ReferenceCheck<'_> {
             check_parent(key, false)
         })?;
         keys.visit_logged(parent, &foreign_key.parent_columns, &mut |key| check_parent(key, true))?;
-        keys.visit_migrated(parent.id, &mut |key| check_parent(key, false))
+        keys.visit_migrated(parent.id, &mut |key| match candidates
+            .as_ref()
+            .is_none_or(|it| it.contains(key))
+        {
+            true => check_parent(key, false),
+            false => Ok(()),
+        })
+    }
+
+    /// Returns the keys for which [`Self::may_be_new_parent`] can hold, if the parent is referred to by a
+    /// primary key that it has in all versions. Most migrated parents only have edited cells.
+    fn list_new_parent_candidates(&self) -> Result<Option<BTreeSet<&'a Key>>> {
+        let RowMerger { history, branch, version, .. } = *self.check.rows;
+        let has_one_key = self.keys.migrated.is_some()
+            && self.keys.unchecked_rows.is_none()
+            && self.table_changes.is_some()
+            && !history.get_record(branch, version)?.traced_tables.contains(&self.parent.id)
+            && !self.may_have_other_sources()?;
+        Ok(has_one_key.then(|| self.keys.list_structural_keys(self.parent)).flatten())
     }
 
     /// Returns whether the incoming commits have written the sources of the reference `child`, or have

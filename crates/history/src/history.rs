@@ -42,6 +42,8 @@ struct VersionCache {
     records: Mutex<HashMap<RecordKey, Arc<VersionRecord>>>,
     /// By the previous chain hash and the migration's length. Its own hash would need its tokens.
     plans: Mutex<HashMap<(ChainHash, usize), Vec<CachedPlan>>>,
+    /// The results of [`History::get_plan`]. Finding one in `plans` compares whole schemas.
+    record_plans: Mutex<HashMap<RecordKey, Arc<Plan>>>,
     /// The total length of the encoded records and of the plans' migrations.
     byte_count: Mutex<usize>,
 }
@@ -56,6 +58,7 @@ impl VersionCache {
         if *byte_count + length > Self::MAX_BYTE_COUNT {
             self.records.lock().clear();
             self.plans.lock().clear();
+            self.record_plans.lock().clear();
             *byte_count = 0;
         }
         *byte_count += length;
@@ -64,6 +67,10 @@ impl VersionCache {
 
 /// The root hash of the tree that holds a record, and its version.
 type RecordKey = ([u8; HASH_LENGTH], SchemaVersion);
+
+fn get_record_key(branch: &Branch, version: SchemaVersion) -> RecordKey {
+    (branch.version_records.root_hash().unwrap_or_default().0, version)
+}
 
 struct CachedPlan {
     file: MigrationFile,
@@ -274,6 +281,10 @@ impl History {
     /// Returns the compiled migration that creates `version`, even if it would be refused today.
     /// Its schema is always the stored one.
     pub fn get_plan(&self, branch: &Branch, version: SchemaVersion) -> Result<Arc<Plan>> {
+        let key = get_record_key(branch, version);
+        if let Some(plan) = self.cache.record_plans.lock().get(&key) {
+            return Ok(Arc::clone(plan));
+        }
         let record = self.get_record(branch, version)?;
         match self.compile_applied_plan(branch, &record.file) {
             Err(HistoryError::Migrate(cause)) => {
@@ -284,7 +295,11 @@ impl History {
             Ok(plan) if *plan.schema() != record.schema => {
                 Ok(Arc::new(plan.with_stored_schema(record.schema.clone())))
             }
-            result => result,
+            Ok(plan) => {
+                self.cache.record_plans.lock().insert(key, Arc::clone(&plan));
+                Ok(plan)
+            }
+            error => error,
         }
     }
 
@@ -349,7 +364,7 @@ impl History {
         branch: &Branch,
         version: SchemaVersion,
     ) -> Result<Arc<VersionRecord>> {
-        let key = (branch.version_records.root_hash().unwrap_or_default().0, version);
+        let key = get_record_key(branch, version);
         if let Some(record) = self.cache.records.lock().get(&key) {
             return Ok(Arc::clone(record));
         }

@@ -187,6 +187,11 @@ impl StateStore {
         Some((head.state, head.staged))
     }
 
+    /// Like [`Self::find_head`], with the applied state in place of an absent head.
+    pub fn get_head(&self) -> (Arc<State>, StagedUpgrades) {
+        self.find_head().unwrap_or_else(|| (self.get_applied(), StagedUpgrades::default()))
+    }
+
     fn publish_head(&self, head: Option<&Head>) {
         // The previous nodes are freed after the lock is released.
         let _previous = std::mem::replace(

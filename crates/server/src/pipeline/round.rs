@@ -19,6 +19,8 @@ pub(crate) struct Round<'a> {
     pub staged: StagedUpgrades,
     pub(super) commands: Vec<Command>,
     pub(super) completions: Vec<Completion>,
+    /// Dropped once the speculative head has the round's changes, or the round has been discarded.
+    pub guards: Vec<Box<dyn Send>>,
 }
 
 /// The state of a round, to which it can return.

@@ -95,8 +95,8 @@ impl RoundRunner {
     ) {
         let start_time = Instant::now();
         let (history, (state, staged)) = (&self.storage.history, head.copy_head());
-        let (commands, completions) = Default::default();
-        let mut round = Round { history, state, staged, commands, completions };
+        let (commands, completions, guards) = Default::default();
+        let mut round = Round { history, state, staged, commands, completions, guards };
         if round.state.recovery_count != leadership.get_recovery_count()
             && let Err(error) = mark_resumptions(&mut round, leadership.get_recovery_count())
         {
@@ -131,7 +131,7 @@ impl RoundRunner {
         mut head: HeadGuard,
         round: Round,
     ) {
-        let Round { state, mut staged, commands, completions, .. } = round;
+        let Round { state, mut staged, commands, completions, guards, .. } = round;
         let complete_jobs =
             |outcome| completions.into_iter().for_each(|complete| complete(&outcome));
         let proposal = Proposal { id: rand::random(), commands };
@@ -151,6 +151,7 @@ impl RoundRunner {
             !is_large && !has_dependencies && proposal.commands.iter().all(Command::is_batchable);
         let (proposal_id, state) = (proposal.id, Arc::new(state));
         head.add_proposal(ProposedState { proposal_id, state, is_small_change }, staged);
+        drop(guards);
         let commit = node.propose(leadership, payload.into(), has_dependencies);
         let (metrics, start_time) = (Arc::clone(&self.merger.metrics), Instant::now());
         self.runtime.spawn(async move {

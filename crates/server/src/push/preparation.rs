@@ -1,21 +1,22 @@
 //! The path of expensive pushes.
 //!
-//! A group of them is merged into the applied state on another thread, and the chunks of its trees are
+//! A group of them is merged into the speculative head on another thread, and the chunks of its trees are
 //! made durable on a quorum. That thread then catches up with the commits that were accepted meanwhile,
 //! so the pipeline only accounts for the last few. If even that exceeds the pipeline's budget, the group
 //! excludes more of its branch's pushes, until the pipeline finds the head unchanged.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
 
 use anabranch_consensus::Leadership;
-use anabranch_history::{Commit, Preparation, Push};
+use anabranch_history::{Commit, Preparation, Push, Upgrade};
 use anabranch_protocol::{BranchPath, Failure, PushStatus};
 use anabranch_store::ChunkHash;
 use anabranch_table::TableId;
 use anabranch_tree::{Tree, WorkBudget};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::queues::MAX_GROUP_COMMIT_COUNT;
 use super::share::PushShare;
@@ -61,9 +62,12 @@ pub(super) enum Exclusion {
 
 pub(super) enum Decision {
     Committed(PushStatus),
-    /// The status on the applied state. It holds if this leadership commits a later round.
+    /// The status on the speculative head. It holds if this leadership commits a later round.
     Unconfirmed(PushStatus, Leadership),
 }
+
+/// Its queue starts the next group when this is dropped.
+pub(super) type QueueGuard = oneshot::Sender<Infallible>;
 
 pub(super) struct WaitingPush {
     pub request: PushRequest,
@@ -88,7 +92,7 @@ type Callers = Vec<(Reply<Decision>, OwnedSemaphorePermit)>;
 
 enum GroupOutcome {
     Committed(PushStatus),
-    /// The status of the group's only push, on the applied state.
+    /// The status of the group's only push, on the speculative head.
     Unconfirmed(PushStatus),
     /// These parts must be processed apart, in order.
     Divided(Vec<Vec<usize>>),
@@ -144,9 +148,10 @@ impl Preparer {
         pushes: Vec<WaitingPush>,
         exclusion: Exclusion,
         tables: BTreeSet<TableId>,
+        queue_guard: QueueGuard,
     ) {
         // A stack: the last part is processed first.
-        let mut parts = vec![pushes];
+        let (mut parts, mut queue_guard) = (vec![pushes], Some(queue_guard));
         while let Some(pushes) = parts.pop() {
             let (mut group, mut callers) = (Group::default(), Callers::new());
             for WaitingPush { mut request, reply, permit } in pushes {
@@ -154,10 +159,11 @@ impl Preparer {
                 group.requests.push(request);
                 callers.push((reply, permit));
             }
+            let queue_guard = if parts.is_empty() { &mut queue_guard } else { &mut None };
             let result = async {
                 let leadership = self.cluster.get_leadership()?;
                 Ok::<_, ServerError>((
-                    self.process_group(&mut group, exclusion, &tables).await?,
+                    self.process_group(&mut group, exclusion, &tables, queue_guard).await?,
                     leadership,
                 ))
             };
@@ -181,12 +187,13 @@ impl Preparer {
         }
     }
 
-    /// After an error, `group` may be empty.
+    /// After an error, `group` may be empty. `queue_guard` is dropped when a round has merged the group.
     async fn process_group(
         self: &Arc<Self>,
         group: &mut Group,
         mut exclusion: Exclusion,
         tables: &BTreeSet<TableId>,
+        queue_guard: &mut Option<QueueGuard>,
     ) -> Result<GroupOutcome> {
         let path = group.requests[0].path.clone();
         let mut uploaded =
@@ -222,12 +229,18 @@ impl Preparer {
                 CatchUp::NeedsLongPermit => continue,
             };
             let (merger, submitted) = (Arc::clone(&self.merger), std::mem::take(group));
+            let mut guards = (preparation_lock.take(), queue_guard.take());
             let merge = move |round: &mut Round| {
                 let Group { requests, pushes, .. } = &submitted;
-                Ok((merger.merge_prepared(round, requests, pushes, basis)?, submitted))
+                let status = merger.merge_prepared(round, requests, pushes, basis)?;
+                if status.is_some() {
+                    round.guards.push(Box::new(std::mem::take(&mut guards)));
+                }
+                Ok((status, submitted, guards))
             };
             let status;
-            (status, *group) = self.pipeline.submit_admitted_change(None, merge).await?;
+            (status, *group, (preparation_lock, *queue_guard)) =
+                self.pipeline.submit_admitted_change(None, merge).await?;
             if let Some(status) = status {
                 self.merger.metrics.prepared_pushes.add(group.pushes.len() as u64);
                 return Ok(GroupOutcome::Committed(status));
@@ -240,7 +253,7 @@ impl Preparer {
         Err(ServerError::create_unavailable("the branch kept changing while the push was prepared"))
     }
 
-    /// Prepares `group` on the applied state until it is only a few commits behind. The first
+    /// Prepares `group` on the speculative head until it is only a few commits behind. The first
     /// pass also takes and distributes the roots in `uploaded`.
     async fn catch_up(
         self: &Arc<Self>,
@@ -248,7 +261,7 @@ impl Preparer {
         path: &BranchPath,
         uploaded: &mut Vec<ChunkHash>,
     ) -> Result<CatchUp> {
-        let (mut state, mut previous_lag) = (self.states.get_applied(), u64::MAX);
+        let ((mut state, mut staged), mut previous_lag) = (self.get_head(path), u64::MAX);
         let get_position =
             |state: &State| -> Result<_> { Ok(state.get_log(path)?.branch.get_end_position()) };
         for pass_count in 1.. {
@@ -264,7 +277,7 @@ impl Preparer {
             let distribute =
                 self.cluster.distribute_chunks(std::mem::take(uploaded), CopyScope::NewChunks);
             let (preparation, distribution) =
-                tokio::join!(self.run_pass(group, &state), distribute);
+                tokio::join!(self.run_pass(group, &state, &staged), distribute);
             distribution?;
             let Some(preparation) = preparation? else { return Ok(CatchUp::NeedsLongPermit) };
             match preparation {
@@ -283,7 +296,9 @@ impl Preparer {
                 }
             }
             let (basis, position) = (get_basis(&state, path)?, get_position(&state)?);
-            state = self.states.get_successor(&state)?;
+            let generation = state.generation;
+            (state, staged) = self.get_head(path);
+            self.states.get_applied_of(generation)?;
             let lag = get_position(&state)?.saturating_sub(position);
             if get_basis(&state, path)? != basis {
                 group.pushes[0].prepared = None;
@@ -296,6 +311,13 @@ impl Preparer {
             previous_lag = lag;
         }
         unreachable!("the passes are unbounded")
+    }
+
+    /// Returns the newest state, and the upgrade that pushes to `path` are checked against in it.
+    fn get_head(&self, path: &BranchPath) -> (Arc<State>, Option<Upgrade>) {
+        let (state, mut staged) = self.states.get_head();
+        let staged = state.find_active_upgrade(path).and_then(|it| staged.remove(&it.id));
+        (state, staged)
     }
 
     /// Returns the outcome of `group` if `state` refuses one of its pushes unmerged.
@@ -318,14 +340,16 @@ impl Preparer {
         self: &Arc<Self>,
         group: &mut Group,
         state: &Arc<State>,
+        staged: &Option<Upgrade>,
     ) -> Result<Option<Preparation>> {
         loop {
             let _permit = match group.permit {
                 Some(_) => None,
                 None => Some(self.limits.acquire_permit(group.is_long).await),
             };
-            let (input, state) = (std::mem::take(group), Arc::clone(state));
-            let prepare = move |it: &Self| Ok((it.prepare_group(&input, &state)?, input));
+            let (input, state, staged) = (std::mem::take(group), Arc::clone(state), staged.clone());
+            let prepare =
+                move |it: &Self| Ok((it.prepare_group(&input, &state, staged.as_ref())?, input));
             let (preparation, start_time);
             start_time = Instant::now();
             (preparation, *group) = run_blocking(self, prepare).await?;
@@ -344,13 +368,16 @@ impl Preparer {
     }
 
     /// Returns `None` if a short merge exceeds its budget.
-    fn prepare_group(&self, group: &Group, state: &State) -> Result<Option<Preparation>> {
-        let path = &group.requests[0].path;
-        let log = state.get_log(path)?;
-        let staged = state.find_active_upgrade(path).and_then(|it| self.states.find_staged(it.id));
+    fn prepare_group(
+        &self,
+        group: &Group,
+        state: &State,
+        staged: Option<&Upgrade>,
+    ) -> Result<Option<Preparation>> {
+        let log = state.get_log(&group.requests[0].path)?;
         let time = get_wall_time().as_micros() as i64;
         let prepare = |history: &anabranch_history::History| {
-            history.prepare_pushes((&log.branch, &log.index), &group.pushes, staged.as_ref(), time)
+            history.prepare_pushes((&log.branch, &log.index), &group.pushes, staged, time)
         };
         if group.is_long {
             self.merger.metrics.long_preparations.add(1);

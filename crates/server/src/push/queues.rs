@@ -1,7 +1,8 @@
 //! The pushes that wait for a preparation.
 //!
 //! Pushes with the same branch and related tables share a queue, which one task serves. The pushes that arrive during one preparation
-//! form the next, so they share one recomputation of a migration and one round.
+//! form the next, so they share one recomputation of a migration and one round. It starts as soon as a round has
+//! merged the previous group, which need not be committed yet.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap, VecDeque};
@@ -84,9 +85,11 @@ impl PreparationQueues {
 
     async fn serve_queue(self: Arc<Self>, key: QueueKey) {
         while let Some(group) = self.take_group(&key) {
-            let preparer = Arc::clone(&self.preparer);
+            let (preparer, (queue_guard, release)) =
+                (Arc::clone(&self.preparer), oneshot::channel());
             // A panic fails this group alone.
-            drop(tokio::spawn(preparer.process_pushes(group, key.1, key.2.clone())).await);
+            tokio::spawn(preparer.process_pushes(group, key.1, key.2.clone(), queue_guard));
+            let Err(_) = release.await;
         }
     }
 

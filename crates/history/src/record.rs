@@ -7,8 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
 use anabranch_sql::ReadLog;
-use anabranch_table::{ColumnId, RowChange, SchemaVersion, Snapshot, TableSchema, diff_rows};
-use anabranch_tree::{LayeredTree, Tree, persist_trees};
+use anabranch_table::{
+    ColumnId, RowChange, SchemaVersion, Snapshot, TableSchema, decode_difference,
+};
+use anabranch_tree::{Difference, LayeredTree, Tree, persist_trees};
 
 use crate::base_view::{BaseView, LineageView};
 use crate::branch::compact_lineage;
@@ -55,25 +57,26 @@ impl ListBudget {
     }
 }
 
-/// Returns whether the difference between two trees is too large to list.
-pub(crate) fn is_bulk_difference(
+/// Returns the differences between two trees, or `None` if they are too many to list.
+pub(crate) fn list_differences(
     history: &History,
     before: &LayeredTree,
     after: &LayeredTree,
-) -> Result<bool> {
+) -> Result<Option<Vec<Difference>>> {
     if before.len().abs_diff(after.len()) > history.bulk_row_count as u64 {
-        return Ok(true);
+        return Ok(None);
     }
-    let mut byte_count = 0;
+    let (mut differences, mut byte_count) = (Vec::new(), 0);
     for (row_count, difference) in before.diff(history.get_nodes(), after).enumerate() {
         let difference = difference?;
         let values = difference.before.iter().chain(&difference.after);
         byte_count += difference.key.len() + values.map(|value| value.len()).sum::<usize>();
         if row_count >= history.bulk_row_count || byte_count > BULK_BYTE_COUNT {
-            return Ok(true);
+            return Ok(None);
         }
+        differences.push(difference);
     }
-    Ok(false)
+    Ok(Some(differences))
 }
 
 /// Returns the rows that differ between two primary trees, or `None` if they are too many to list.
@@ -83,10 +86,9 @@ pub(crate) fn list_row_changes(
     before: &LayeredTree,
     after: &LayeredTree,
 ) -> Result<Option<Vec<RowChange>>> {
-    if is_bulk_difference(history, before, after)? {
-        return Ok(None);
-    }
-    Ok(Some(diff_rows(history.get_nodes(), table, before, after).collect::<Result<_, _>>()?))
+    let Some(differences) = list_differences(history, before, after)? else { return Ok(None) };
+    let changes = differences.into_iter().map(|it| decode_difference(table, it));
+    Ok(Some(changes.collect::<Result<_, _>>()?))
 }
 
 /// Returns the canonical trees that stand for a change which is too large to list.

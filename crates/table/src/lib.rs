@@ -51,7 +51,7 @@ pub use schema::{
     AccessPath, Check, ChildEffect, ChildValue, Column, ForeignKey, ForeignKeyAction,
     HIDDEN_KEY_NAME, Index, MergeRule, ParentEvent, Schema, TableSchema, View,
 };
-pub use snapshot::{RowChange, Snapshot, diff_rows};
+pub use snapshot::{RowChange, Snapshot, decode_difference, diff_rows};
 pub use timestamp::{DateOrder, format_timestamp, parse_local_timestamp, parse_timestamp};
 pub use trees::{CanonicalTables, TableTrees};
 pub use value::{AsValueRef, Row, Value, ValueRef, format_uuid};

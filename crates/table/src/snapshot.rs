@@ -275,10 +275,15 @@ pub fn diff_rows<'a>(
     before: &LayeredTree,
     after: &LayeredTree,
 ) -> impl Iterator<Item = Result<RowChange>> + use<'a> {
-    before.diff(nodes, after).map(|difference| {
-        let difference = difference?;
-        let key = Key(difference.key);
-        let decode = |value: Option<Bytes>| value.map(|v| table.decode_row(&key, &v)).transpose();
-        Ok(RowChange { before: decode(difference.before)?, after: decode(difference.after)?, key })
-    })
+    before.diff(nodes, after).map(|difference| decode_difference(table, difference?))
+}
+
+/// Decodes one difference between two primary trees of `table`.
+pub fn decode_difference(
+    table: &TableSchema,
+    difference: anabranch_tree::Difference,
+) -> Result<RowChange> {
+    let key = Key(difference.key);
+    let decode = |value: Option<Bytes>| value.map(|v| table.decode_row(&key, &v)).transpose();
+    Ok(RowChange { before: decode(difference.before)?, after: decode(difference.after)?, key })
 }

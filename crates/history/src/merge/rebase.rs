@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::OrConflicts;
 use crate::branch::{VersionState, collect_lineage_trees, collect_rows_trees};
 use crate::effect::{BaseEffect, LineageEffect, Relocations, TreeEffect};
-use crate::record::{compact_pair, is_bulk_difference, list_row_changes};
+use crate::record::{compact_pair, list_differences, list_row_changes};
 use crate::timeline::TimelineReader;
 use crate::{Branch, History, Result, RowDelta};
 
@@ -280,13 +280,13 @@ impl Rebaser<'_> {
     }
 
     fn compute_lineage_effect(&self, before: Tree, after: Tree) -> Result<LineageEffect> {
-        if is_bulk_difference(self.history, &before.clone().into(), &after.clone().into())? {
+        let differences =
+            list_differences(self.history, &before.clone().into(), &after.clone().into())?;
+        let Some(differences) = differences else {
             return Ok(TreeEffect::Replace { before, after });
-        }
-        let differences = before.diff(self.reader.nodes, &after);
-        let changes =
-            differences.map(|item| item.map(|item| (Key(item.key), (item.before, item.after))));
-        Ok(TreeEffect::Keys(changes.collect::<Result<_, _>>()?))
+        };
+        let changes = differences.into_iter().map(|it| (Key(it.key), (it.before, it.after)));
+        Ok(TreeEffect::Keys(changes.collect()))
     }
 
     /// Adds to `rebased` the rows that depend on the affected rows of the previous version, and

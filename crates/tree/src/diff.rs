@@ -58,8 +58,13 @@ impl Side {
     }
 
     fn skip_item(&mut self) {
+        self.skip_items(1);
+    }
+
+    /// Removes the first `count` items, which belong to one node.
+    fn skip_items(&mut self, count: usize) {
         if let Some((node, index)) = self.path.last_mut() {
-            *index += 1;
+            *index += count;
             if *index == node.len() {
                 self.path.pop();
             }
@@ -149,9 +154,12 @@ impl Diff {
                 (None, Some((node, _))) => (node.level(), Ordering::Greater),
                 (Some((left, left_index)), Some((right, right_index))) => {
                     let level_order = right.level().cmp(&left.level());
-                    if level_order.is_eq() && left.is_entry_equal(left_index, right, right_index) {
-                        before.skip_item();
-                        after.skip_item();
+                    if level_order.is_eq()
+                        && let count @ 1.. =
+                            left.count_equal_entries(left_index, right, right_index)
+                    {
+                        before.skip_items(count);
+                        after.skip_items(count);
                         continue;
                     }
                     let compare_keys = || left.get_key(left_index).cmp(right.get_key(right_index));

@@ -319,6 +319,21 @@ impl Node {
             && self.get_references(entry) == other.get_references(other_entry)
     }
 
+    /// Returns the number of consecutive entries from `index` on that equal those of `other` from
+    /// `other_index` on. An entry starts with its lengths, so equal bytes divide into the same entries.
+    pub fn count_equal_entries(&self, index: usize, other: &Node, other_index: usize) -> usize {
+        let (offset, reference_index) = self.get_start(index);
+        let (other_offset, other_reference_index) = other.get_start(other_index);
+        let references = self.chunk.references()[reference_index..].iter();
+        let references = references.zip(&other.chunk.references()[other_reference_index..]);
+        let reference_end = reference_index + references.take_while(|it| it.0 == it.1).count();
+        let slots = &self.slots[index..];
+        let count = slots.partition_point(|slot| usize::from(slot.reference_end) <= reference_end);
+        let bytes = self.get_encoded_entries(index..index + count);
+        let end = offset + count_equal_bytes(bytes, &other.payload[other_offset..]);
+        slots[..count].partition_point(|slot| usize::from(slot.end) <= end)
+    }
+
     pub fn create_error(&self, reason: &'static str) -> TreeError {
         TreeError::InvalidNode { hash: self.hash(), reason }
     }
@@ -332,6 +347,14 @@ impl CacheItem for Node {
     fn get_memory_size(&self) -> usize {
         size_of::<Self>() + self.chunk.bytes().len() + size_of_val(&*self.slots)
     }
+}
+
+/// Returns the length of the common prefix.
+fn count_equal_bytes(left: &[u8], right: &[u8]) -> usize {
+    const BLOCK_LENGTH: usize = 16;
+    let blocks = left.as_chunks::<BLOCK_LENGTH>().0.iter().zip(right.as_chunks().0);
+    let start = BLOCK_LENGTH * blocks.take_while(|it| it.0 == it.1).count();
+    start + left[start..].iter().zip(&right[start..]).take_while(|it| it.0 == it.1).count()
 }
 
 /// Returns the size of a node's entries, as the boundary rule measures it.

@@ -1,5 +1,9 @@
 //! Moves work off the merging thread if that thread belongs to a pool. Elsewhere it starts none.
 
+use anabranch_tree::map_batch;
+
+use crate::Result;
+
 /// Runs both functions, in parallel if the caller runs in a thread pool.
 pub fn run_both<A: Send, B: Send>(
     first: impl FnOnce() -> A + Send,
@@ -9,6 +13,14 @@ pub fn run_both<A: Send, B: Send>(
         Some(_) => rayon::join(first, second),
         None => (first(), second()),
     }
+}
+
+/// Maps `rows` in order, in parallel if the caller runs in a thread pool. It stops at an error or a `None`.
+pub(super) fn map_in_pool<T: Sync, U: Send>(
+    rows: &[T],
+    map: impl Fn(&T) -> Result<Option<U>> + Send + Sync,
+) -> Result<Option<Vec<U>>> {
+    map_batch(rows, rows.len(), usize::MAX, map)
 }
 
 /// Frees `value`, on another thread if possible.

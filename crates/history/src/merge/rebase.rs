@@ -1,6 +1,7 @@
 //! Passes the changes of one version's head through the next migration into that version's base.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_table::{Key, RowId, SchemaVersion};
@@ -8,6 +9,7 @@ use anabranch_tree::{LayeredTree, Tree};
 use bytes::Bytes;
 
 use super::OrConflicts;
+use super::pool::map_in_pool;
 use crate::branch::{VersionState, collect_lineage_trees, collect_rows_trees};
 use crate::effect::{BaseEffect, LineageEffect, Relocations, TreeEffect};
 use crate::record::{compact_pair, list_differences, list_row_changes};
@@ -127,6 +129,16 @@ impl RebasedRows {
     fn add_row(&mut self, version: SchemaVersion, row: RowId) {
         self.rows.entry(version).or_default().insert(row);
     }
+}
+
+/// What a merge has done to one row of the version before a migration.
+struct TracedSource {
+    /// Its targets, if the relocations must list them.
+    targets: Option<Vec<RowId>>,
+    /// The rows that depend on it, each with its version.
+    rebased_rows: Vec<(SchemaVersion, RowId)>,
+    /// Whether its targets have changed, or it has none.
+    is_moved: bool,
 }
 
 /// Brings the base of one version in line with the head of the version before it.
@@ -303,17 +315,16 @@ impl Rebaser<'_> {
         let (old_lineage, lineage) = (old_run.get_lineage(), run.get_lineage());
         let context = self.history.get_context();
         // Each of several identical rows is traced to all of them.
-        let mut remaining_count = self.history.bulk_row_count.saturating_mul(RELOCATION_FACTOR);
-        let mut count_further_rows = |row_count: usize| -> Result<bool> {
-            context.add_work(row_count.saturating_sub(1) as u32)?;
-            remaining_count = remaining_count.saturating_sub(row_count.saturating_sub(1));
-            Ok(remaining_count == 0 && row_count > 1)
+        let max_count = self.history.bulk_row_count.saturating_mul(RELOCATION_FACTOR);
+        let further_count = AtomicUsize::new(0);
+        let count_further_rows = |row_count: usize| -> Result<bool> {
+            let count = row_count.saturating_sub(1);
+            context.add_work(count as u32)?;
+            Ok(count > 0 && further_count.fetch_add(count, Ordering::Relaxed) + count >= max_count)
         };
-        // A lookup or an aggregate can change the targets of a row that nobody wrote.
-        let mut sources = rebased.take_rows(self.get_previous_version());
-        sources.extend(lineage_map.list_remapped_sources(reader.nodes, old_lineage, lineage)?);
-        for row in changed_rows {
+        let list_sources = |row: &RowId| -> Result<Option<Vec<RowId>>> {
             let distinct_lineages = if lineage_map.is_identity(row.table) { 1 } else { 2 };
+            let mut sources = Vec::new();
             for lineage in &[lineage, old_lineage][..distinct_lineages] {
                 let row_sources = lineage_map.get_sources(reader.nodes, lineage, row)?;
                 if count_further_rows(row_sources.len())? {
@@ -321,47 +332,56 @@ impl Rebaser<'_> {
                 }
                 sources.extend(row_sources.into_iter().map(|source| source.row));
             }
-        }
+            Ok(Some(sources))
+        };
+        // A lookup or an aggregate can change the targets of a row that nobody wrote.
+        let mut sources = rebased.take_rows(self.get_previous_version());
+        sources.extend(lineage_map.list_remapped_sources(reader.nodes, old_lineage, lineage)?);
+        let Some(changed_sources) = map_in_pool(changed_rows, list_sources)? else {
+            return Ok(None);
+        };
+        sources.extend(changed_sources.into_iter().flatten());
 
         let (output, first_position) =
             (run.get_output(plan), reader.branch.get_first_position(version));
         let mut relocations = Vec::new();
         let mut passages = [plan.get_passage(context, old_run)?, plan.get_passage(context, run)?];
-        let sources = Vec::from_iter(sources);
-        for (index, source) in sources.iter().cloned().enumerate() {
-            if index % PREFETCHED_SOURCE_COUNT == 0 {
-                let batch = sources[index..].iter().take(PREFETCHED_SOURCE_COUNT);
-                let batch = batch.filter(|source| !lineage_map.is_identity(source.table));
-                let batch = Vec::from_iter(batch.cloned());
-                passages.iter_mut().try_for_each(|passage| passage.prefetch_targets(&batch))?;
-            }
-            if lineage_map.is_identity(source.table) {
-                if output.schema.get_table(source.table).is_some() {
-                    if !output
-                        .get_rows_tree(source.table)
-                        .contains_key(reader.nodes, &source.key)?
-                    {
-                        relocations.push((source.clone(), Vec::new()));
-                    }
-                    rebased.add_row(version, source);
+        sources.retain(|it| {
+            !lineage_map.is_identity(it.table) || output.schema.get_table(it.table).is_some()
+        });
+        for batch in Vec::from_iter(sources).chunks(PREFETCHED_SOURCE_COUNT) {
+            let moving = batch.iter().filter(|source| !lineage_map.is_identity(source.table));
+            let moving = Vec::from_iter(moving.cloned());
+            passages.iter_mut().try_for_each(|passage| passage.prefetch_targets(&moving))?;
+            let trace_source = |source: &RowId| -> Result<Option<TracedSource>> {
+                if lineage_map.is_identity(source.table) {
+                    let rows = output.get_rows_tree(source.table);
+                    let targets = (!rows.contains_key(reader.nodes, &source.key)?).then(Vec::new);
+                    let rebased_rows = vec![(version, source.clone())];
+                    return Ok(Some(TracedSource { targets, rebased_rows, is_moved: false }));
                 }
-                continue;
-            }
-            let old_targets = passages[0].find_targets(&source)?;
-            let targets = passages[1].find_targets(&source)?;
-            if count_further_rows(targets.len().max(old_targets.len()))? {
-                return Ok(None);
-            }
-            for target in old_targets.iter().chain(&targets) {
-                rebased.add_row(version, target.clone());
-            }
-            if old_targets != targets || targets.is_empty() {
-                rebased.moved_sources.push((version, source.clone()));
-                for (version, row) in reader.list_observers(version, &source, first_position)? {
-                    rebased.add_row(version, row);
+                let old_targets = passages[0].find_targets(source)?;
+                let targets = passages[1].find_targets(source)?;
+                if count_further_rows(targets.len().max(old_targets.len()))? {
+                    return Ok(None);
                 }
+                let is_moved = old_targets != targets || targets.is_empty();
+                let rows = old_targets.into_iter().chain(targets.iter().cloned());
+                let mut rebased_rows = Vec::from_iter(rows.map(|row| (version, row)));
+                if is_moved {
+                    rebased_rows.extend(reader.list_observers(version, source, first_position)?);
+                }
+                Ok(Some(TracedSource { targets: Some(targets), rebased_rows, is_moved }))
+            };
+            let Some(traces) = map_in_pool(batch, trace_source)? else { return Ok(None) };
+            for (source, trace) in batch.iter().zip(traces) {
+                trace
+                    .rebased_rows
+                    .into_iter()
+                    .for_each(|(version, row)| rebased.add_row(version, row));
+                rebased.moved_sources.extend(trace.is_moved.then(|| (version, source.clone())));
+                relocations.extend(trace.targets.map(|targets| (source.clone(), targets)));
             }
-            relocations.push((source, targets));
         }
         Ok(Some(relocations))
     }

@@ -24,7 +24,7 @@ use crate::record::{compact_pair, list_row_changes};
 use crate::{BulkWrite, Conflict, Entry, Result, RowDelta, TableWrites};
 
 /// The head changes of one version, as an entry records them.
-type HeadEffects = BTreeMap<TableId, TreeEffect<Option<RowDelta>>>;
+pub(super) type HeadEffects = BTreeMap<TableId, TreeEffect<Option<RowDelta>>>;
 
 /// The result of an earlier merge of the same commits.
 pub(super) struct PreparedHead {

@@ -54,7 +54,7 @@ use self::consequence::{ConsequenceCheck, RedirectFinder, RedirectedRows, limit_
 pub(crate) use self::counter::add_difference;
 use self::guard::AffectedKeys;
 pub(crate) use self::guard::{Instance, KeyHistory, TargetHistory};
-use self::head::{HeadMerger, PreparedHead};
+use self::head::{HeadEffects, HeadMerger, PreparedHead};
 pub use self::pool::run_both;
 use self::rebase::{RebaseSummary, RebasedRows, Rebaser};
 pub(crate) use self::recovery::LostAncestors;
@@ -68,7 +68,7 @@ use self::window::{WrittenRows, list_written_rows};
 use self::write_check::WriteCheck;
 pub(crate) use self::writes::WriteReader;
 use crate::base_view::LineageView;
-use crate::effect::{BaseEffect, VersionEffect};
+use crate::effect::{BaseEffect, Observer, Redirect, VersionEffect};
 pub use crate::resolve::SeparationOptions;
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{
@@ -360,6 +360,14 @@ fn needs_runs(branch: &Branch, entry: &Entry) -> bool {
 /// A value, or the conflicts that prevent it.
 type OrConflicts<T> = std::result::Result<T, Vec<Conflict>>;
 
+/// The merged head of one version, before the checks that need the redirects of its base.
+struct MergedRows {
+    head: Snapshot,
+    effects: OrConflicts<HeadEffects>,
+    rewound: Option<RewoundRows>,
+    observers: Mutex<BTreeSet<Observer>>,
+}
+
 /// The state of one merge.
 struct Merger<'a> {
     history: &'a History,
@@ -423,12 +431,7 @@ impl Merger<'_> {
             let base = match upgrade {
                 Some(upgrade) => rebaser.create_version(&mut self.output, &upgrade.run)?.map(Some),
                 None if version > oldest => {
-                    match (rebaser.rebase(&mut self.output, &mut rebased)?, &unmerged) {
-                        (Ok(base), Some(before)) => {
-                            self.check_base(before, version, base, &mut redirected)?.map(Some)
-                        }
-                        (base, _) => base.map(Some),
-                    }
+                    rebaser.rebase(&mut self.output, &mut rebased)?.map(Some)
                 }
                 None => Ok(None),
             };
@@ -436,10 +439,31 @@ impl Merger<'_> {
                 let summary = RebaseSummary::new(&mut rebased, version, self.entry.first_position);
                 self.rebase = Some(Arc::new(summary));
             }
-            let effect = match base {
-                Ok(base) => self.merge_head(version, base, &mut rebased, None)?,
-                Err(conflicts) => Err(conflicts),
+            let mut base = match base {
+                Ok(base) => base,
+                Err(conflicts) => return Ok(Err(conflicts)),
             };
+            let before = unmerged.as_ref().filter(|_| upgrade.is_none() && base.is_some());
+            // The check nearly always passes, so the rows need not wait for it unless they are many.
+            let is_concurrent = before.is_some() && rebased.is_listed() && pool::is_pooled();
+            let mut check_base = || {
+                before
+                    .map_or(Ok(Ok(Vec::new())), |it| self.check_base(it, version, &mut redirected))
+            };
+            let mut merge_rows = || self.merge_rows(version, base.as_ref(), &mut rebased, None);
+            let (rows, redirects) = match is_concurrent {
+                true => run_both(|| Some(merge_rows()), check_base),
+                false => (None, check_base()),
+            };
+            let redirects = match redirects? {
+                Ok(redirects) => redirects,
+                Err(conflicts) => return Ok(Err(conflicts)),
+            };
+            let rows = rows.unwrap_or_else(merge_rows)?;
+            if let Some(base) = &mut base {
+                base.redirects = redirects;
+            }
+            let effect = self.install_head(version, base, rows)?;
             match effect {
                 Ok(effect) => effects.push(effect),
                 Err(conflicts) => return Ok(Err(conflicts)),
@@ -448,14 +472,13 @@ impl Merger<'_> {
         Ok(Ok(effects))
     }
 
-    /// Returns `base` with its redirects, unless the late commits have consequences.
+    /// Returns the redirects of the base of `version`, unless the late commits have consequences.
     fn check_base(
         &self,
         before: &Branch,
         version: SchemaVersion,
-        base: BaseEffect,
         found: &mut RedirectedRows,
-    ) -> Result<OrConflicts<BaseEffect>> {
+    ) -> Result<OrConflicts<Vec<Redirect>>> {
         let Self { history, reader, entry, .. } = *self;
         let check = ConsequenceCheck { history, before, after: &self.output, version };
         let conflicts = check.find_conflicts(reader, entry, self.request)?;
@@ -464,7 +487,7 @@ impl Merger<'_> {
         }
         let oldest_version = self.get_oldest_written_version().unwrap_or(version);
         let finder = RedirectFinder { check, reader, entry, oldest_version, found };
-        Ok(Ok(BaseEffect { redirects: finder.find_redirects()?, ..base }))
+        finder.find_redirects().map(Ok)
     }
 
     /// Since `prepared` ran, only the newest head has changed. Every other result still holds.
@@ -493,59 +516,72 @@ impl Merger<'_> {
         }
         let head = PreparedHead { head: prepared_head, effects: head_effects, written_rows };
         let prepared = (head, &unchecked_rows[..]);
-        let effect = self.merge_head(version, base, &mut rebased, Some(prepared))?;
+        let rows = self.merge_rows(version, base.as_ref(), &mut rebased, Some(prepared))?;
+        let effect = self.install_head(version, base, rows)?;
         Ok(effect.map(|mut effect| {
             effect.observers.extend(observers);
             effects.into_iter().chain([effect]).collect()
         }))
     }
 
+    fn create_row_merger<'r>(
+        &'r self,
+        version: SchemaVersion,
+        base: Option<&BaseEffect>,
+        rewound: Option<&'r RewoundRows>,
+        observers: &'r Mutex<BTreeSet<Observer>>,
+    ) -> RowMerger<'r> {
+        RowMerger {
+            rewound,
+            observers,
+            history: self.history,
+            branch: &self.output,
+            reader: self.reader,
+            entry: self.entry,
+            version,
+            older_write_end_position: match base {
+                Some(_) => u64::MAX,
+                None => self.reader.branch.late_end_position,
+            },
+        }
+    }
+
+    /// Merges the head of `version` and checks its references, which needs no redirects of `base`.
+    ///
     /// `prepared` has the head of an earlier merge of the same commits, and those of the rows written since
     /// whose references can meet the commits.
-    fn merge_head(
-        &mut self,
+    fn merge_rows(
+        &self,
         version: SchemaVersion,
-        mut base: Option<BaseEffect>,
+        base: Option<&BaseEffect>,
         rebased: &mut RebasedRows,
         prepared: Option<(PreparedHead, &[RowId])>,
-    ) -> Result<OrConflicts<VersionEffect>> {
+    ) -> Result<MergedRows> {
         let (prepared_head, unchecked_rows) = prepared.unzip();
         let observers = Mutex::default();
         let rewound = match self.rewinds_amended_rows {
             true => RewoundRows::compute(self.history, self.reader, self.entry, version)?,
             false => None,
         };
-        let rows = RowMerger {
-            rewound: rewound.as_ref(),
-            observers: &observers,
-            history: self.history,
-            branch: &self.output,
-            reader: self.reader,
-            entry: self.entry,
-            version,
-            older_write_end_position: match base.is_some() {
-                true => u64::MAX,
-                false => self.reader.branch.late_end_position,
-            },
-        };
+        let rows = self.create_row_merger(version, base, rewound.as_ref(), &observers);
         if let Some(guard) =
             self.request.claim_guard.filter(|_| version == self.output.get_version())
         {
             let conflicts = claim::check_claim(&rows, self.entry, guard)?;
             if !conflicts.is_empty() {
-                return Ok(Err(conflicts));
+                let head = self.history.get_head_at(&self.output, version)?;
+                return Ok(MergedRows { head, effects: Err(conflicts), rewound, observers });
             }
         }
-        let keeps_conflicted_rows = self.request.keeps_conflicted_rows;
         let merger = HeadMerger {
             rows,
             entry: self.entry,
-            base: base.as_ref(),
-            keeps_conflicted_rows,
+            base,
+            keeps_conflicted_rows: self.request.keeps_conflicted_rows,
             max_conflict_count: self.request.get_max_conflict_count(),
         };
-        let migrated = base.as_ref().map(|_| rebased.select_version(version));
-        let (mut head, mut effects) = merger.merge(rebased, prepared_head)?;
+        let migrated = base.map(|_| rebased.select_version(version));
+        let (head, mut effects) = merger.merge(rebased, prepared_head)?;
         let HeadMerger { ref rows, entry, max_conflict_count, .. } = merger;
         let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
         if effects.is_ok()
@@ -559,7 +595,22 @@ impl Merger<'_> {
         {
             effects = Err(conflicts);
         }
+        Ok(MergedRows { head, effects, rewound, observers })
+    }
+
+    /// Runs the remaining checks of `merged`, and makes it the head of `version`.
+    fn install_head(
+        &mut self,
+        version: SchemaVersion,
+        mut base: Option<BaseEffect>,
+        merged: MergedRows,
+    ) -> Result<OrConflicts<VersionEffect>> {
+        let MergedRows { mut head, mut effects, rewound, observers } = merged;
         if effects.is_ok() && self.request.checks_late_commits {
+            let rows =
+                &self.create_row_merger(version, base.as_ref(), rewound.as_ref(), &observers);
+            let max_conflict_count = self.request.get_max_conflict_count();
+            let check = WriteCheck { rows, entry: self.entry, head: &head, max_conflict_count };
             let mut conflicts =
                 check.find_redirect_conflicts(base.as_ref().map_or(&[], |it| &it.redirects))?;
             if conflicts.is_empty() {

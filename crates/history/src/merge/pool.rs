@@ -4,14 +4,19 @@ use anabranch_tree::map_batch;
 
 use crate::Result;
 
+/// Returns whether the caller runs in a thread pool.
+pub(super) fn is_pooled() -> bool {
+    rayon::current_thread_index().is_some()
+}
+
 /// Runs both functions, in parallel if the caller runs in a thread pool.
 pub fn run_both<A: Send, B: Send>(
     first: impl FnOnce() -> A + Send,
     second: impl FnOnce() -> B + Send,
 ) -> (A, B) {
-    match rayon::current_thread_index() {
-        Some(_) => rayon::join(first, second),
-        None => (first(), second()),
+    match is_pooled() {
+        true => rayon::join(first, second),
+        false => (first(), second()),
     }
 }
 
@@ -25,7 +30,7 @@ pub(super) fn map_in_pool<T: Sync, U: Send>(
 
 /// Frees `value`, on another thread if possible.
 pub(super) fn drop_in_background(value: impl Send + 'static) {
-    if rayon::current_thread_index().is_some() {
+    if is_pooled() {
         rayon::spawn(|| drop(value));
     }
 }

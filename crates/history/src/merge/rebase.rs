@@ -96,6 +96,11 @@ impl RebasedRows {
         }
     }
 
+    /// Returns whether the entry lists every change so far, which bounds the number of rows.
+    pub fn is_listed(&self) -> bool {
+        !self.is_unbounded && !self.has_bulk_effect
+    }
+
     pub fn list_rows(&self) -> impl Iterator<Item = &RowId> {
         self.rows.values().flatten()
     }
@@ -247,8 +252,7 @@ impl Rebaser<'_> {
             }
             rebased.add_row(version, row);
         }
-        effect.relocations =
-            (!rebased.is_unbounded && !rebased.has_bulk_effect).then_some(relocations);
+        effect.relocations = rebased.is_listed().then_some(relocations);
         Ok(effect)
     }
 

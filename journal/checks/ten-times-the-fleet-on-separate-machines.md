@@ -133,3 +133,7 @@ One follower was slow during the import, and held 17.8 GB for 10.9 GB of data un
 
 **They do.** In one run, the nodes met the larger reserve at 354 to 384 s with 1.4 to 1.7 GiB free, and were back at 13 to 14.5 GB within about 80 s. All 4,057 syncs of the five ordinary hosts succeeded, also through the kill of the leader.
 The killed node began the build again after its restart. The administrator's host gave no output at the end, as a machine with a full disk does; nothing was changed for it. The rollout cannot finish, so the history was not checked.
+
+## With the first speed changes
+
+**Question.** The queue of late pushes, the pacing of checkpoints and the clone's upgrade were each changed and timed on one machine. What is the tail now on capped disks and slow processors, and what causes it?

@@ -34,7 +34,7 @@ One request, no lock, one disk sync, and the time to apply the entries that the 
 | Store the reply unapplied, and apply it at the next read | Rejected on paper. The sync would have one disk sync and no reads, but the next command would pay for them, and every reader of the state would need the new case |
 | Replies of up to 1,024 entries | Not kept. After a stall of the leader, every waiting sync would receive up to a megabyte, which is [the feedback loop](waiting-for-a-mirror.md) that the limit prevents |
 
-An extension has at most 256 entries, 1 MiB and 8,192 changes, and no upgrade, retirement or bulk write. Any other reply advances the mirror as before, so a stopped daemon is still replaced by the syncs.
+An extension has at most 256 entries, 1 MiB and 8,192 changes, and no upgrade, retirement, bulk write or commit above 16 KiB. Any other reply advances the mirror as before, so a stopped daemon is still replaced by the syncs.
 
 ## Measurements
 

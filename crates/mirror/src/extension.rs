@@ -18,6 +18,8 @@ pub(crate) const MAX_ENTRY_COUNT: u64 = 256;
 /// of private deltas to the clone's own edits.
 const MAX_SIZE: usize = 1 << 20;
 const MAX_CHANGE_COUNT: usize = 8192;
+/// A larger commit is applied and written once for the store, and not by each clone that syncs.
+const MAX_COMMIT_SIZE: usize = 16 << 10;
 
 impl Mirrors {
     /// Returns the stored mirror, and its branch with the remaining entries of `reply` as private deltas
@@ -46,7 +48,9 @@ impl Mirrors {
         }
         let mut entries = EntryBlock::decode_entries(&pulled.blocks)?;
         entries.retain(|entry| entry.get_index() > mirror.get_last_index());
+        let mut commits = entries.iter().flat_map(|entry| &entry.commits);
         if entries.len() as u64 != entry_count
+            || commits.any(|accepted| accepted.commit.as_bytes().len() > MAX_COMMIT_SIZE)
             || !entries.iter().all(Entry::has_only_row_changes)
             || entries.iter().map(Entry::count_listed_changes).sum::<usize>() > MAX_CHANGE_COUNT
         {

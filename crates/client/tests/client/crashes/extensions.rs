@@ -5,7 +5,7 @@ use anabranch_store::ChunkHash;
 
 use super::checker::Scenario;
 use super::host::{FAULTLESS_SEED, Host, INITIAL_SEED, NEIGHBOR, VICTIM};
-use super::tails::{open_store, start_remote};
+use super::tails::{open_store, push_event_update, start_remote};
 use super::{push_from_neighbor, upgrade_from_neighbor};
 use crate::support::{INCREMENT, Remote, TRACKER_ROWS, assert_converged, format_event_insert};
 
@@ -32,18 +32,17 @@ fn count_disk_syncs(host: &Host) -> u64 {
     sync_count
 }
 
-/// Returns a host whose victim has a commit, and whose mirror lacks `sql`.
-fn create_lagging_host<'a>(remote: &'a Remote, seed: u64, sql: &str) -> Host<'a> {
-    let host = Host::create(remote, seed, TRACKER_ROWS);
+/// Returns a host with 2,000 events, whose victim has a commit.
+fn create_host(remote: &Remote, seed: u64) -> Host<'_> {
+    let host = Host::create(remote, seed, &format!("{TRACKER_ROWS} {}", format_event_insert(2000)));
     host.create_clone(VICTIM).unwrap().commit_sql(INCREMENT);
-    push_from_neighbor(&host, sql);
     host
 }
 
 #[test]
 fn sync_with_many_short_entries_writes_only_the_state_file() {
     let remote = start_remote(true);
-    let host = create_lagging_host(&remote, INITIAL_SEED, INCREMENT);
+    let host = create_host(&remote, INITIAL_SEED);
     (0..50).for_each(|_| push_from_neighbor(&host, INCREMENT));
     assert_eq!(count_disk_syncs(&host), 1);
 }
@@ -51,19 +50,28 @@ fn sync_with_many_short_entries_writes_only_the_state_file() {
 #[test]
 fn reply_that_exceeds_the_state_file_goes_to_the_private_store_and_survives_every_fault() {
     let remote = start_remote(true);
-    let prepare = |seed| create_lagging_host(&remote, seed, &format_event_insert(2000));
+    let prepare = |seed| {
+        let host = create_host(&remote, seed);
+        (0..6).for_each(|digit| push_event_update(&host, digit));
+        host
+    };
     assert!(count_disk_syncs(&prepare(FAULTLESS_SEED)) > 1);
     Scenario { prepare: &prepare, operation: &sync_victim }.assert_recovers();
 }
 
 #[test]
-fn reply_with_too_many_changes_advances_the_mirror() {
+fn reply_with_a_large_commit_or_too_many_changes_advances_the_mirror() {
     let remote = start_remote(true);
-    let host = create_lagging_host(&remote, INITIAL_SEED, &format_event_insert(3000));
-    (0..2).for_each(|it| push_from_neighbor(&host, &format!("UPDATE events SET kind = '{it}'")));
-    let mirrors = list_mirrors(&host);
-    sync_victim(&host).unwrap();
-    assert_ne!(list_mirrors(&host), mirrors);
+    for (commit_count, pattern) in [(1, "n%"), (45, "n%0")] {
+        let host = create_host(&remote, INITIAL_SEED);
+        for kind in 0..commit_count {
+            let sql = format!("UPDATE events SET kind = '{kind}' WHERE id LIKE '{pattern}'");
+            push_from_neighbor(&host, &sql);
+        }
+        let mirrors = list_mirrors(&host);
+        sync_victim(&host).unwrap();
+        assert_ne!(list_mirrors(&host), mirrors, "{commit_count} commits");
+    }
 }
 
 #[test]

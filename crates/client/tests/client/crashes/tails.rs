@@ -30,7 +30,7 @@ fn create_host(remote: &Remote) -> Host<'_> {
 }
 
 /// Pushes an update of 200 events and of their index entries.
-fn push_event_update(host: &Host, digit: u32) {
+pub fn push_event_update(host: &Host, digit: u32) {
     let sql = format!("UPDATE events SET issue_id = 'b', kind = 'x' WHERE id LIKE 'n%{digit}'");
     push_from_neighbor(host, &sql);
 }

@@ -79,6 +79,7 @@
 - [Overload, and the cost of fan-out](overload.md)
 - [Comparing with DoltLite fairly](peer-comparison.md)
 - [Choosing an index without stored statistics](planner-costs.md)
+- [A sync applies its whole reply in the clone](private-extensions.md)
 - [Process start](process-start.md)
 - [Propagating late changes through a migration](propagation.md)
 - [Proving writes that cross a change of schema](proving-replayed-writes.md)
@@ -104,10 +105,12 @@
 - [Retaining the roots of lazy clones](root-retention.md)
 - [Row and key encoding](row-encoding.md)
 - [What a choice discards, and what it lists](scope-of-choices.md)
+- [Scrubbing without a lease](scrubbing-without-a-lease.md)
 - [Separating rows with one content key](separating-rows.md)
 - [The structure of a node](server-structure.md)
 - [A short manual](short-manual.md)
 - [Size thresholds outside the merge](size-thresholds-outside-the-merge.md)
+- [Upgrading a clone that skips a version](skipping-a-version.md)
 - [One SQL front end](sql-front-end.md)
 - [Old disks with old memberships, and histories that have diverged](stale-membership.md)
 - [The start of the feed for a clone that is ahead of its last pull](start-of-the-feed.md)
@@ -124,6 +127,7 @@
 - [Uncommitted changes](uncommitted-changes.md)
 - [Joins on columns without an index](unindexed-join.md)
 - [A sync without the clone's lock](unlocked-sync.md)
+- [Evidence that a client of `serve` has not read its result](unread-results.md)
 - [Upgrading a clone that is behind](upgrading-a-clone.md)
 - [The PostgreSQL endpoint](wire-endpoint.md)
 

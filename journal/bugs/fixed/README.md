@@ -26,6 +26,7 @@
 - [A backup replaced the last copy of a lost branch](backup-dropped-lost-branch.md)
 - [A backup replaced the last copy of acknowledged commits](backup-replaces-last-copy.md)
 - [`BEGIN IMMEDIATE` took no lock](begin-immediate-took-no-lock.md)
+- [A blank line of a CSV file with one column became a row](blank-csv-line-became-row.md)
 - [A parameter was appended to a BLOB as text](blob-concatenation-appends-text.md)
 - [A cursor saw the writes after it was opened](bound-portal.md)
 - [`branch -d` deleted the last copy of a branch that a restore had lost](branch-d-after-restore.md)
@@ -54,6 +55,7 @@
 - [A child referred to a row that had moved to the key of its parent](child-follows-moved-row.md)
 - [`ours` gave the child of a deleted row to the next row with its key](child-follows-next-row-with-key.md)
 - [Each new child read all missed writes of its parent](child-inserts-read-parent-repeatedly.md)
+- [The losing delete of a claim did not restore the children that the claim had inserted](child-of-claim-stays-deleted.md)
 - [A losing delete did not restore a child that it reached through a parent of the same commit](child-of-transient-parent.md)
 - [A cascaded child did not return if its other parent had a new key](child-of-updated-parent-stays-deleted.md)
 - [A child passed to a different row under the key of its deleted parent](child-passes-to-reinserted-parent.md)
@@ -73,6 +75,7 @@
 - [A claim ignored a commit without writes, and its read of the root hash](claim-ignored-commit-without-writes.md)
 - [A claim ignored what a failed or rolled-back write had read](claim-ignored-failed-write.md)
 - [A claim ignored its reads of the history and the log](claim-ignored-read-of-history.md)
+- [A claim ignored the constraints of a write that a later one replaced](claim-ignored-replaced-write.md)
 - [A claim in doubt won without its writes to local tables](claim-loses-local-writes.md)
 - [No sync settled the claim of a clone that was newer than its remote](claim-of-newer-clone-stays-in-doubt.md)
 - [A claim with `OR IGNORE` or `OR REPLACE` was accepted on stale cells](claim-skips-row-by-stale-cells.md)
@@ -127,6 +130,7 @@
 - [A copy without lineage passed to another row where no redirect showed it](copy-passes-without-redirect.md)
 - [A copy of a clone raced with the automatic collection](copy-races-with-automatic-gc.md)
 - [A copy's key change of an uncommitted insert made a second row](copy-rekeys-uncommitted-insert.md)
+- [A copy could not delete or rekey an inherited uncommitted insert](copy-retracts-inherited-insert.md)
 - [A copied clone with a read token could never discard its commit](copy-with-read-token-cannot-reset.md)
 - [Some keys from a counter escaped the mark of a computed insert](counter-key-escapes-the-mark.md)
 - [A CSV file with one named column kept its delimiters](csv-header-with-one-name.md)
@@ -134,6 +138,7 @@
 - [A collection waited for the fetch daemon during an outage](daemon-holds-guard-during-outage.md)
 - [A damaged clone at a retired version could neither be repaired nor migrate](damaged-clone-at-retired-version.md)
 - [Many branches of one database stopped all checkpoints](database-record-too-large.md)
+- [A date that was an alternative to text was stored with a time](date-beside-text-got-time.md)
 - [A date parameter with an offset became another day](date-parameter-becomes-previous-day.md)
 - [Arithmetic on `date()` used only the year](date-text-arithmetic-uses-year.md)
 - [Garbage that awaited the next write made that write fail](deferred-removal-fills-disk.md)
@@ -202,6 +207,7 @@
 - [A forked child released its parent's lock](forked-child-releases-lock.md)
 - [The marks of former keys did not tell which keys had changed rows](former-key-marks.md)
 - [A frozen database accepted upgrades and retirements](frozen-upgrade.md)
+- [A node on a completely full disk freed no garbage](full-node-cannot-collect.md)
 - [`gc` failed after a successful repair](gc-fails-after-repair.md)
 - [Four generated histories differed from their oracle](generated-histories.md)
 - [A graft caused conflicts after the recovery was complete](graft-causes-false-conflict.md)
@@ -243,6 +249,7 @@
 - [An insert of `resolve --sql` fused with an identical row](keep-insert-of-resolution-fuses.md)
 - [Two reinserts of an identical row became one across a migration](keep-reinserts-fuse-across-migration.md)
 - [Two reinserts of an identical row become one if each has a child](keep-reinserts-with-children-fuse.md)
+- [The parent of a kept branch's tip had each replayed commit twice](kept-branch-doubles-replayed-commits.md)
 - [Two appends became one if a separate query had computed their key](key-from-query-fuses.md)
 - [A key that passed to a row with equal cells often had no write](key-passes-to-equal-row.md)
 - [A key update hid a change that reached its row from underneath](key-update-hides-older-change.md)
@@ -329,6 +336,7 @@
 - [A new clone skipped the local statements of migrations](new-clone-skips-local-statements.md)
 - [A new leader accepted a push that broke the staged migration](new-leader-skips-staged-check.md)
 - [One choice restores a parent but leaves its reference NULL](null-before-return-of-parent.md)
+- [The record of a query for the greatest key could be missing](numbering-record-was-missing.md)
 - [A branch kept its own result of a migration after merging main](offline-branch-keeps-other-migration-result.md)
 - [Offline, `origin/main` lacked the clone's own acknowledged push](offline-remote-revision-is-stale.md)
 - [A local table read as empty on a branch of an older version](older-branch-lacks-local-rows.md)
@@ -349,6 +357,7 @@
 - [`ours` is refused for a winning `ON UPDATE CASCADE`](ours-refused-for-repeated-cascade.md)
 - [`ours` cannot delete a row whose grandchild a resolution has restored](ours-refused-for-restored-grandchild.md)
 - [`--on-conflict ours` stopped at a cell of a backfilled column](ours-stops-at-backfilled-cell.md)
+- [A lazy clone that had missed a commit filled a local table without its own work](outdated-lazy-clone-lacked-own-work.md)
 - [A cascade along two foreign keys into a primary key was refused](overlapping-cascade-refused.md)
 - [A migration file of 1 GiB was read before it was refused](oversized-migration-is-read.md)
 - [Parameters lost their declared type](parameters-lose-their-declared-type.md)
@@ -458,6 +467,7 @@
 - [An abort and a repeated migration doubled a local write](repeated-migration-doubles-local-write.md)
 - [Repeated `ours` kept amending the writes from before a migration](repeated-ours-amends-older-version.md)
 - [Repeated `--on-conflict ours` on one cell got slower without a bound](repeated-ours-grows.md)
+- [Repeated `ours` kept a column that a migration had derived from the loser's write](repeated-ours-keeps-derived-column.md)
 - [The check for repeated commits refused correct logs and missed two cases](repetition-check-too-strict-and-too-lax.md)
 - [A replaced column hid that a different row had a parent's key](replaced-column-hides-reinserted-parent.md)
 - [`reset` was refused until a sync had pushed the unwanted commit](reset-after-accepted-claim.md)
@@ -477,6 +487,7 @@
 - [A row won against its delete, but lacked writes that the winner had](restored-row-lacks-children.md)
 - [A row that a choice restored moved past a newer delete](restored-row-moves-past-newer-delete.md)
 - [A resolution gave a child to another row](restored-swap-takes-child.md)
+- [A resumed `watch` listed a commit that its clone had](resumed-watch-repeats-own-commit.md)
 - [Neither side could win against a retired cascade](retired-cascade-refuses-both-sides.md)
 - [A lazy clone of a retired version could not pass a migration that fills a local table](retired-lazy-clone-could-not-fill-local-table.md)
 - [Neither side could win a merge with the child of an undeliverable row](retired-parent-blocks-branch-merge.md)
@@ -530,6 +541,7 @@
 - [A script ignored `READ ONLY`, and counted rows that it rolled back](script-transactions.md)
 - [A script wrote to the branch that another process had switched to](script-writes-to-other-branch.md)
 - [Two scripts were within 2% of their limits, and failed CI by chance](scripts-near-their-limits.md)
+- [A scrub kept the state at its start](scrub-keeps-old-state.md)
 - [`ours` discarded an unrelated insert when a retired write caused the conflict](search-blames-unrelated-insert.md)
 - [A second BEGIN in a script kept the writes before it](second-begin-moves-rollback-point.md)
 - [The second clone with a short log dropped the rows that were still lost](second-recovering-clone.md)
@@ -551,6 +563,7 @@
 - [`show origin/main` failed before a pull](show-of-remote-branch.md)
 - [The ID from `show HEAD` named only its author's state](shown-id-names-authors-state.md)
 - [A node that always answers after 400 ms is never reached](slow-node-is-never-reached.md)
+- [A sole voter lost the segments that were deleted while it ran](sole-voter-loses-deleted-segments.md)
 - [An action of one foreign key exempted a child's other reference](sql-action-hides-other-reference.md)
 - [`resolve --sql` assigned a wrong count after a migration that scales it](sql-assignment-after-scaling.md)
 - [An assignment in `resolve --sql` lost to a newer write of a copied cell](sql-assignment-loses-behind-copied-cell.md)
@@ -645,6 +658,7 @@
 - [A reference by a `UNIQUE` value passed to another copy](unique-reference-passes-to-other-copy.md)
 - [A commit did not tell which deletes a cascade had made](unmarked-cascades.md)
 - [A leader that its followers could not connect to blocked bulk pushes](unreachable-leader-blocks-bulk-push.md)
+- [A result that `serve` had sent and its client had not read was lost](unread-result-of-serve.md)
 - [An unreadable sector was not repaired](unreadable-sector.md)
 - [One migration kept a node from serving any database](unstored-switch.md)
 - [Untyped bytes and real numbers were read as other types](untyped-bytes-and-reals.md)

@@ -6,24 +6,19 @@
 - [A violation that a newer version has corrected is a conflict (open)](corrected-violation.md)
 - [A copy of a disk image replaces its original's record](disk-image-replaces-clone-record.md)
 - [A slow follower copies a bulk commit twice](follower-copies-bulk-commit-twice.md)
-- [A node on a completely full disk frees no garbage](full-node-cannot-collect.md)
-- [The parent of a kept branch's tip has each replayed commit twice](kept-branch-doubles-replayed-commits.md)
 - [A late commit runs a window function or a recursion again in full](late-commit-reruns-step.md)
 - [The memory of a merge with a conflict grows with its commits](long-backlog-memory.md)
 - [Open failures of the model tests](model-failures.md)
-- [The record of a query for the greatest key can be missing](numbering-record-is-missing.md)
 - [Open differences between the engine and the oracle of the merge rules](oracle-histories.md)
 - [`ours` is refused for a retired delete that followed a backfill](ours-is-refused-for-delete-after-backfill.md)
 - [A paused writer stops its store's garbage collection](paused-writer-stops-collection.md)
 - [A push can break a staged migration that is not incremental](recomputed-migration-is-not-staged.md)
-- [A resumed `watch` lists a commit that its clone had](resumed-watch-repeats-own-commit.md)
 - [`ours` gave a child to the row that replaced its parent at a retired version](retired-cascade-gives-child-to-new-parent.md)
 - [A retirement can turn a harmless older edit into a conflict](retirement-gives-false-conflict.md)
-- [A scrub keeps the state at its start](scrub-keeps-old-state.md)
 - [A push reads each write to its rows that its author has missed](stale-edit-reads-all-row-writes.md)
 - [Edits before a cascading delete can become undeliverable](stashed-edits-stay-at-retired-version.md)
 - [A store that is moved during a write loses that write](store-deleted-during-write.md)
 - [Losses that a cluster cannot detect](undetectable-losses.md)
-- [A result that `serve` has sent and its client has not read is lost](unread-result-of-serve.md)
+- [A result of `serve` is lost if it vanishes without a reset](unread-result-of-serve.md)
 - [Leads that could not be reproduced](unreproduced-leads.md)
 - [The upgrade from 0.1.0 waits for a voter that is down](upgrade-from-first-release-needs-all-voters.md)

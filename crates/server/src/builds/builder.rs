@@ -42,6 +42,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 /// The time over which that write is spread. The run does not follow the head meanwhile.
 const SAVE_SPREAD_TIME: Duration = Duration::from_secs(2);
+/// The same before the run is first reported. The switch waits for those writes, so they take the rate of the build.
+const BUILD_SPREAD_TIME: Duration = Duration::from_millis(1);
 /// The most propagations that may shrink the lag before the run is first reported.
 const MAX_CATCH_UP_COUNT: usize = 8;
 /// A run on fewer input rows, or a propagation with less work, does not wait in the queue.
@@ -443,7 +445,11 @@ impl Builder {
 
     /// Calls `write`, which persists trees. It is paced unless the node waits for this build.
     fn run_write<T: Send>(&self, write: impl FnOnce(&Storage) -> Result<T> + Send) -> Result<T> {
-        let spread_time = if self.is_switched() { Duration::ZERO } else { SAVE_SPREAD_TIME };
+        let spread_time = match (self.is_switched(), self.build.is_durable()) {
+            (true, _) => Duration::ZERO,
+            (false, true) => SAVE_SPREAD_TIME,
+            (false, false) => BUILD_SPREAD_TIME,
+        };
         let storage = &*self.storage;
         storage.background_writer.run_write(spread_time, || write(storage))
     }

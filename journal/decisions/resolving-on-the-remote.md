@@ -33,7 +33,7 @@ it accepts its own result only if none of those can matter:
 
 - Each conflict is between writes to one cell, or to one key that is no content key. Each discarded write is among the conflict's causes.
 - The log has no graft of a restore in the commits' window.
-- The resolution writes no older version than the push. A late commit has taken locks and passed checks that an ordinary push has not.
+- The resolution writes no older version than the push, or the push has the locks of a late one. [The pipeline hands it to that queue](../bugs/fixed/resolution-downloads-older-version.md) if it finds the need.
 - The commit's amendments are exactly its report, with one row for each conflict.
 
 The last rule needs no stored reply. The resolving commit follows the pushed ones in their entry, and its nonce is derived from the last

@@ -124,6 +124,9 @@ pub enum HistoryError {
     /// [`crate::History::prepare_pushes`].
     #[error("checking the merged rows would delay the other pushes of the batch")]
     ExpensiveCheck,
+    /// The resolution of a push with [`crate::LateResolution::Deferred`] would be a late commit.
+    #[error("resolving the conflicts of the push would write to an older schema version")]
+    DeferredResolution,
     /// A migration does not give the result that the entry of its upgrade records.
     #[error("migration {version} does not give the result that the log records: {cause}")]
     DivergedMigration {
@@ -151,7 +154,9 @@ impl HistoryError {
             Self::Decode(error) => error.get_code(),
             Self::MemoryLimit { .. } => ErrorCode::Limit,
             Self::RepeatedCommit { .. } => ErrorCode::Conflict,
-            Self::BatchFull | Self::ExpensiveCheck => ErrorCode::Unavailable,
+            Self::BatchFull | Self::ExpensiveCheck | Self::DeferredResolution => {
+                ErrorCode::Unavailable
+            }
             Self::RefusedChoice(_) => ErrorCode::Conflict,
             Self::InvalidCommit { .. } => ErrorCode::InvalidInput,
             Self::ChainMismatch { .. }

@@ -76,7 +76,7 @@ pub use omitted_write::OmittedWrite;
 pub use operation::{INEXACT_OPERATION_INDEX, MAX_LINKED_COUNT, Operation};
 pub use push::{BatchOutcome, Preparation, Push, PushResult};
 pub use record::{BULK_ROW_COUNT, WRITE_OVERHEAD};
-pub use resolve::{ConflictOrigin, PushPolicy, Side, compute_copy_identity};
+pub use resolve::{ConflictOrigin, LateResolution, PushPolicy, Side, compute_copy_identity};
 pub use series::CommitSeries;
 pub use stamp::Ancestors;
 pub use target::{WriteId, WriteTarget};

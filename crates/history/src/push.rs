@@ -14,8 +14,9 @@ use itertools::Itertools;
 
 pub use self::preparation::Preparation;
 use crate::{
-    Branch, ClaimGuard, Commit, Conflict, Entry, History, HistoryError, MergeOutcome, MergeRequest,
-    PreparedMerge, PushPolicy, Result, TableWrites, Upgrade, WriteIndex,
+    Branch, ClaimGuard, Commit, Conflict, Entry, History, HistoryError, LateResolution,
+    MergeOutcome, MergeRequest, PreparedMerge, PushPolicy, Result, TableWrites, Upgrade,
+    WriteIndex,
 };
 
 /// A push whose CHECK constraints may compare more bytes than this delays other pushes noticeably.
@@ -33,6 +34,8 @@ pub struct Push {
     pub claim_guard: Option<ClaimGuard>,
     /// If set, plain conflicts are resolved by a further commit, instead of refusing the push.
     pub policy: Option<PushPolicy>,
+    /// Whether that commit may write to an older version than `commits`.
+    pub late_resolution: LateResolution,
     /// The ID of the pushing token.
     pub token_id: Option<u64>,
     /// The result of [`History::prepare_pushes`], if it was called.
@@ -40,9 +43,10 @@ pub struct Push {
 }
 
 impl Push {
-    /// Returns whether a commit writes to a version older than the newest of `branch`.
+    /// Returns whether a commit writes to a version older than the newest of `branch`, or its resolution may.
     pub fn is_late(&self, branch: &Branch) -> bool {
-        self.list_late_commits(branch).next().is_some()
+        self.late_resolution == LateResolution::Allowed
+            || self.list_late_commits(branch).next().is_some()
     }
 
     /// Returns the commits that write to a version older than the newest of `branch`.
@@ -254,7 +258,9 @@ impl History {
             pushes.iter().flat_map(|push| push.commits.iter().map(|c| (c.clone(), push.token_id)));
         let (commits, token_ids): (Vec<_>, Vec<_>) = commits.unzip();
         let policy = match pushes {
-            [push] if push.claim_guard.is_none() => push.policy.as_ref(),
+            [push] if push.claim_guard.is_none() => {
+                push.policy.as_ref().map(|policy| (policy, push.late_resolution))
+            }
             _ => None,
         };
         let request = MergeRequest {
@@ -275,7 +281,9 @@ impl History {
             let request = MergeRequest { prepared: None, ..request };
             match history.resolve_plain_conflicts(branch, index, request, conflicted, policy) {
                 Ok(Some(merged)) => return Ok(MergeOutcome::Merged(merged)),
-                Err(error @ HistoryError::ExpensiveCheck) => return Err(error),
+                Err(error @ (HistoryError::ExpensiveCheck | HistoryError::DeferredResolution)) => {
+                    return Err(error);
+                }
                 // The caller discards a merge that has exceeded its budget.
                 Err(error) if error.get_code() == ErrorCode::Cancelled => return Err(error),
                 // In the other cases the conflicts are a valid answer, and the clone resolves them.

@@ -77,6 +77,34 @@ fn cell_conflict_takes_one_request_and_is_reported() {
 }
 
 #[test]
+fn conflict_with_a_write_of_an_older_version_takes_one_request() {
+    for (policy, expected) in [(OURS, "ours"), (THEIRS, "theirs")] {
+        // At version 2 the push is late itself.
+        for written_version in [2, 3] {
+            let remote = Remote::start_tracker();
+            let rival = remote.create_clone("rival");
+            rival.commit_sql(&format_title_update("theirs"));
+            remote.upgrade_to(written_version);
+            let clone = remote.create_clone("clone");
+            clone.commit_sql(&format_title_update("ours"));
+            if written_version < 3 {
+                remote.upgrade_to(3);
+                clone.migrate_from_remote();
+            }
+            rival.migrate_and_sync(None, ConflictPolicy::Stop).unwrap();
+            let (report, counts) = count_requests(&remote, || clone.repository.sync(None, policy));
+            let report = report.unwrap();
+            assert_eq!((report.resolved_conflict_count, counts), (1, [1, 1]));
+            let [discarded] = &report.writes.discarded[..] else { panic!("{report:?}") };
+            let losing_version = if policy == OURS { 1 } else { written_version };
+            assert_eq!(discarded.schema_version.0, losing_version);
+            assert_converged(&remote, &[&clone, &rival]);
+            assert_eq!(rival.query(TITLE_QUERY), expected);
+        }
+    }
+}
+
+#[test]
 fn other_conflict_takes_two_requests() {
     run_with_both_stores(|remote| {
         let insert = "INSERT INTO comments VALUES ('c', 'a')";

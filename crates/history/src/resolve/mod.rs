@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 use self::duplicates::Moves;
 pub use self::duplicates::compute_copy_identity;
 pub use self::origins::ConflictOrigin;
-pub use self::plain::PushPolicy;
+pub use self::plain::{LateResolution, PushPolicy};
 use self::restore::{Restore, list_amendments};
 pub use self::rounds::{ResolveOptions, ResolvedMerge};
 pub use self::separation::SeparationOptions;

@@ -17,8 +17,8 @@ use crate::history::get_table;
 use crate::timeline::TimelineReader;
 use crate::{
     AmendmentKind, Branch, Commit, CommitContent, CommitId, Conflict, ConflictKind, Conflicted,
-    Entry, EntryReference, History, MergeOutcome, MergeRequest, Merged, Parent, Result, Timeline,
-    WriteId, find_tips,
+    Entry, EntryReference, History, HistoryError, MergeOutcome, MergeRequest, Merged, Parent,
+    Result, Timeline, WriteId, find_tips,
 };
 
 /// The remote resolves a push with at most this many conflicts, because its reply has the resolving commit.
@@ -35,6 +35,19 @@ pub struct PushPolicy {
     pub time: i64,
     /// The last entry that the clone has pulled. Both sides have the commits up to it.
     pub pulled_entry: EntryReference,
+}
+
+/// What the remote does if its resolution would write to an older version than the push. That happens when the
+/// other side is a late commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LateResolution {
+    /// It leaves the conflicts to the clone.
+    #[default]
+    Refused,
+    /// The push fails with [`HistoryError::DeferredResolution`], so that it can be repeated as a late one.
+    Deferred,
+    /// It makes the resolution. The push counts as late.
+    Allowed,
 }
 
 impl WriteReport {
@@ -76,7 +89,7 @@ impl History {
         timeline: &dyn Timeline,
         request: MergeRequest,
         conflicted: &Conflicted,
-        policy: &PushPolicy,
+        (policy, late_resolution): (&PushPolicy, LateResolution),
     ) -> Result<Option<Box<Merged>>> {
         if !self.are_plain(branch, &conflicted.conflicts)? {
             return Ok(None);
@@ -88,7 +101,6 @@ impl History {
         };
         let mut commits = self.list_missing_commits(branch, timeline, request.commits)?;
         let Some(header) = create_header(branch, &commits, policy) else { return Ok(None) };
-        // A later resolution would need the checks of a late commit, which the push has not passed.
         let oldest_version = commits.iter().filter_map(Commit::get_oldest_written_version).min();
         let incoming_count = commits.len();
         let token_ids = vec![request.token_ids.first().copied().flatten(); incoming_count + 1];
@@ -102,7 +114,7 @@ impl History {
             let merge = ConflictedMerge {
                 resolving_commit: commits.get(incoming_count).map(Commit::id),
                 pulled_position,
-                allows_late_trials: false,
+                allows_late_trials: late_resolution == LateResolution::Allowed,
                 ..ConflictedMerge::new(self, branch, timeline, round_request, conflicted)
             };
             let conflicts = &conflicted.conflicts;
@@ -119,8 +131,14 @@ impl History {
             self.compact_amendments(branch, &mut content.amendments)?;
             let commit = Commit::new(content);
             let report = WriteReport::from_plain_resolution(&commit);
-            if commit.get_oldest_written_version() < oldest_version
-                || report != resolution.create_report().sort_writes()
+            if commit.get_oldest_written_version() < oldest_version {
+                match late_resolution {
+                    LateResolution::Refused => return Ok(None),
+                    LateResolution::Deferred => return Err(HistoryError::DeferredResolution),
+                    LateResolution::Allowed => {}
+                }
+            }
+            if report != resolution.create_report().sort_writes()
                 || report.count_discarded_rows() != conflict_count
                 || !report.discarded.iter().all(|write| causes.contains(&write.target))
             {

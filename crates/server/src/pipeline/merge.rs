@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_history::{BatchOutcome, History, HistoryError, Push, PushResult, Upgrade};
+use anabranch_history::{
+    BatchOutcome, History, HistoryError, LateResolution, Push, PushResult, Upgrade,
+};
 use anabranch_protocol::{BranchPath, Failure, PushStatus};
 use anabranch_store::PackedChunks;
 use anabranch_tree::{Direction, Tree, WorkBudget};
@@ -100,10 +102,16 @@ impl PushMerger {
                 .map(|result| result.transpose().map(|statuses| statuses?.remove(0)))
                 .collect(),
         };
-        for ((job, push), status) in jobs.into_iter().zip(pushes).zip(statuses) {
+        for ((job, mut push), status) in jobs.into_iter().zip(pushes).zip(statuses) {
             let PushJob { request, reply, permit, .. } = job;
+            if let Some(Err(ServerError::History(HistoryError::DeferredResolution))) = status {
+                push.late_resolution = LateResolution::Allowed;
+            }
             match status {
-                None | Some(Err(ServerError::History(HistoryError::ExpensiveCheck))) => {
+                None
+                | Some(Err(ServerError::History(
+                    HistoryError::ExpensiveCheck | HistoryError::DeferredResolution,
+                ))) => {
                     self.metrics.deferred_pushes.add(1);
                     let request = PushRequest { push: Push { prepared: None, ..push }, ..request };
                     // This says nothing about the head, so it need not wait for the round.

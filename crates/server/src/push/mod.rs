@@ -4,6 +4,7 @@
 //! pipeline defers a push, or the recent ones have waited long for the disk, another thread merges it once
 //! (`rehearsal`), which loads its chunks and measures its work. A cheap push then goes to the pipeline.
 //! An expensive one waits in a queue of its branch (`queues`) for a `preparation`, as does every late one.
+//! A push becomes a late one if the pipeline finds that its resolution writes to an older version.
 //!
 //! The lock order is a log's `preparation_locks` or `script_lock`, then its `switch_lock`.
 
@@ -17,7 +18,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_protocol::{Failure, PushStatus, ScriptStatus};
+use anabranch_history::LateResolution;
+use anabranch_protocol::{DEFAULT_BRANCH, Failure, PushStatus, ScriptStatus};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 pub(crate) use self::preparation::Preparer;
@@ -66,7 +68,11 @@ impl PushScheduler {
 
     /// Returns the status of a push, once the head that it rests on is committed. `state` is any
     /// committed state.
-    pub async fn process_push(&self, state: &State, request: PushRequest) -> Result<PushStatus> {
+    pub async fn process_push(
+        &self,
+        state: &State,
+        mut request: PushRequest,
+    ) -> Result<PushStatus> {
         let Preparer { cluster, backlog, pipeline, .. } = &*self.preparer;
         cluster.get_leadership()?;
         throttle_push(cluster, backlog, request.reservation.decoded_size).await?;
@@ -79,6 +85,11 @@ impl PushScheduler {
         }
         let is_late = request.push.is_late(&log.branch);
         let _late_permit = is_late.then(|| acquire_slot(&self.late_permits)).transpose()?;
+        // The version of such a resolution can be retired on the default branch, into which others are merged.
+        if request.push.policy.is_some() && request.path.branch == DEFAULT_BRANCH {
+            request.push.late_resolution =
+                if is_late { LateResolution::Allowed } else { LateResolution::Deferred };
+        }
         let is_large = request.push.count_rows() > MAX_PIPELINE_ROW_COUNT;
         let _held_permit =
             if is_large && !is_late { self.acquire_slot_if_held(log)? } else { None };
@@ -95,7 +106,14 @@ impl PushScheduler {
         };
         match outcome {
             PushOutcome::Decided(status) => Ok(status),
-            PushOutcome::Deferred(request, permit) => {
+            PushOutcome::Deferred(mut request, permit) => {
+                let has_become_late = !is_late && request.push.is_late(&log.branch);
+                let _late_permit =
+                    has_become_late.then(|| acquire_slot(&self.late_permits)).transpose()?;
+                // A push stays in its queue, which then lacks the locks of a late commit.
+                if request.push.late_resolution == LateResolution::Deferred {
+                    request.push.late_resolution = LateResolution::Refused;
+                }
                 self.queues.process_push(*request, &log.branch, permit).await
             }
         }
@@ -140,6 +158,9 @@ impl PushScheduler {
         };
         for _ in 0..MAX_REHEARSAL_COUNT {
             let PushOutcome::Deferred(request, permit) = outcome else { break };
+            if request.push.is_late(&log.branch) {
+                return Ok(PushOutcome::Deferred(request, permit));
+            }
             outcome = match self.preparer.rehearse_push(*request, permit).await? {
                 ControlFlow::Continue(pending) => pending.wait_for_result().await?,
                 ControlFlow::Break(deferred) => return Ok(deferred),

@@ -140,7 +140,7 @@ impl SyncHandler {
         let resolvable_commits = policy.is_some().then(|| commits.clone());
         let policy = policy.filter(|it| require_author(&authorization.token, &it.author).is_ok());
         let policy = policy.map(|policy| *policy);
-        let push = Push { commits, claim_guard, policy, token_id, prepared: None };
+        let push = Push { commits, claim_guard, policy, token_id, ..Push::default() };
         let log = state.get_log(&scope.path)?;
         let late_ids = HashSet::from_iter(push.list_late_commits(&log.branch).map(Commit::id));
         let earlier_log = (!late_ids.is_empty()).then(|| (Arc::clone(log), late_ids));

@@ -38,10 +38,6 @@ pub fn export_rows(
         }
         match format {
             Format::JsonLines => write_json_object(&mut output, &names, &cells)?,
-            // An import skips a blank line.
-            _ if matches!(cells[..], [ValueRef::Null]) => {
-                output.write_all(&[format.get_delimiter(), b'\n'])?
-            }
             _ => write_csv_record(&mut output, &cells, format.get_delimiter(), &mut text_buffer)?,
         }
     }

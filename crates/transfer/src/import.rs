@@ -42,11 +42,6 @@ pub(crate) trait RecordParser: Sync {
         first_line: u64,
         collector: &mut RowCollector<'_>,
     ) -> Result<()>;
-
-    /// Returns a description of the skipped records that could have been rows.
-    fn get_notice(&self) -> Option<String> {
-        None
-    }
 }
 
 pub(crate) fn find_table(snapshot: &Snapshot, name: &str) -> Result<Arc<TableSchema>> {
@@ -109,7 +104,6 @@ pub fn import_rows(
             })
         })
     })?;
-    notices.extend(parser.get_notice());
     Ok(ImportReport { table: table.name.clone(), row_count, notices })
 }
 

@@ -11,28 +11,26 @@ A list of names with an empty line, also at its end, gave a table with a generat
 ## Cause
 
 A record of only empty fields is a row if the table can hold it, and with one column that record is a blank line. [An earlier fix](import-dropped-record-of-nulls.md) extended this from
-tables without a primary key to those with a content key or a default key. `export` depended on it, because it wrote a single NULL as a blank line.
+tables without a primary key to those with a content key or a default key.
 
 ## Fix
 
-A blank line is never a row. In a file with one column, the empty record is a single delimiter, which `export` writes and earlier imports skip. A spreadsheet does not write that line, because it pads the header too.
-If the table could have held the empty lines, a notice counts them, and `--null ''` imports them.
+A blank line is a row only for a table with one column and no primary key. Its export spells a NULL that way, as PostgreSQL does. The export of every other table has more fields.
 
 ## Attempts that failed
 
-These were rejected on paper.
+The first fix skipped every blank line, and made `export` write that NULL as a single delimiter. It was undone, because such a line has more fields than its header, which other readers of CSV refuse or misread,
+and because the exports of earlier releases needed an option to keep their NULLs. These were rejected on paper.
 
 | Option | Problem |
 |---|---|
 | Skip only the blank lines at the end | One in the middle stays a row, and an export that ends with a NULL loses it |
-| Skip them unless the table has no primary key | That is the usual table for a plain list |
 | Export the NULL as `""`, as Python does | That is empty text |
 
 ## Cost
 
-An export of an earlier release needs `--null ''` if its table has one column and NULLs. A strict reader of another program refuses the line with the delimiter.
+A stray blank line is still a NULL in a table with one nullable column and no primary key. A file with one column cannot give any other table a row of NULL by a blank line.
 
 ## Tests
 
-`blank_line_of_a_file_with_one_column_is_no_row` and `null_of_a_table_with_one_column_survives_an_export` in crates/transfer/tests/transfer/csv.rs.
-`rows_without_a_key_keep_their_order_across_imports_and_inserts` spelled its NULL as a blank line. It now has the delimiter there, and the same assertion.
+`blank_line_is_no_row_of_a_table_with_further_columns` and `null_of_a_table_with_one_column_survives_an_export` in crates/transfer/tests/transfer/csv.rs.

@@ -5,7 +5,6 @@ mod syntax;
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io::Read;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use anabranch_table::{ColumnType, Value};
 pub(crate) use syntax::write_field;
@@ -37,8 +36,6 @@ pub(crate) struct CsvParser<'a> {
     /// Whether a record of empty fields is a row. If the table cannot hold one, it is
     /// spreadsheet padding.
     accepts_empty_row: bool,
-    /// The number of skipped empty lines that `--null ''` would import.
-    empty_line_count: AtomicU64,
 }
 
 impl<'a> CsvParser<'a> {
@@ -89,32 +86,19 @@ impl<'a> CsvParser<'a> {
                 || table.columns[index].default.is_some()
                     && !targets.contains(&Target::Column(index))
         };
-        let accepts_empty_row = table.get_column_indexes(&table.primary_key).all(is_generated)
+        // The empty record of one field is a blank line, which only the export of a table with one column has.
+        let is_blank_line = targets.len() == 1;
+        let exports_blank_lines =
+            table.get_hidden_key_index().is_some() && table.list_visible_columns().count() == 1;
+        let accepts_empty_row = (!is_blank_line || exports_blank_lines)
+            && table.get_column_indexes(&table.primary_key).all(is_generated)
             && targets.iter().all(accepts_empty_field);
-        Ok(Self { columns, dialect, targets, accepts_empty_row, empty_line_count: 0.into() })
+        Ok(Self { columns, dialect, targets, accepts_empty_row })
     }
 
-    /// A blank line has one field, so the empty row of a file with one column is a single delimiter.
     fn is_padding(&self, fields: &[Field<'_>]) -> bool {
-        let is_empty_row = self.accepts_empty_row && fields.len() == self.targets.len().max(2);
+        let is_empty_row = self.accepts_empty_row && fields.len() == self.targets.len();
         !is_empty_row && fields.iter().all(|field| !field.is_quoted && field.is_blank())
-    }
-
-    /// Returns whether `fields` are an empty line, and other programs would write one for a NULL of this table.
-    fn may_be_null_row(&self, fields: &[Field<'_>]) -> bool {
-        self.accepts_empty_row
-            && self.targets.len() == 1
-            && matches!(fields, [field] if field.text.is_empty() && !field.is_quoted)
-    }
-
-    /// Returns whether the record `fields` is no row.
-    fn skip_record(&self, fields: &[Field<'_>]) -> bool {
-        if !self.may_be_null_row(fields) {
-            return self.is_padding(fields);
-        }
-        let is_skipped = !self.columns.is_null_text("");
-        self.empty_line_count.fetch_add(is_skipped.into(), Ordering::Relaxed);
-        is_skipped
     }
 
     fn parse_fields(&self, fields: &[Field<'_>], cells: &mut PartialRow) -> Result<(), RowError> {
@@ -168,7 +152,7 @@ impl RecordParser for CsvParser<'_> {
         while !collector.has_enough_errors()
             && let Some((line, syntax)) = reader.read_record()
         {
-            if syntax.is_err() || !self.skip_record(&reader.fields) {
+            if syntax.is_err() || !self.is_padding(&reader.fields) {
                 let fields = &reader.fields;
                 collector.add_record(line, |cells| {
                     syntax.and_then(|()| self.parse_fields(fields, cells))
@@ -176,12 +160,6 @@ impl RecordParser for CsvParser<'_> {
             }
         }
         Ok(())
-    }
-
-    fn get_notice(&self) -> Option<String> {
-        let count = self.empty_line_count.load(Ordering::Relaxed);
-        let noun = if count == 1 { "line" } else { "lines" };
-        (count > 0).then(|| format!("skipped {count} empty {noun}; with --null '', each is a row"))
     }
 }
 

@@ -143,7 +143,7 @@ fn defaults_and_constraints_apply() {
 #[test]
 fn rows_without_a_key_keep_their_order_across_imports_and_inserts() {
     let mut database = Database::new("CREATE TABLE t (n INTEGER)");
-    database.import("n\n3\n,\n1\n", Csv).unwrap();
+    database.import("n\n3\n\n1\n", Csv).unwrap();
     database.query("INSERT INTO t VALUES (9)");
     database.import("n\n3\n", Csv).unwrap();
     assert_eq!(database.query_literals("SELECT n FROM t"), "3;NULL;1;9;3");
@@ -276,9 +276,9 @@ fn utf16_without_a_byte_order_mark_is_refused() {
 }
 
 #[test]
-fn blank_line_of_a_file_with_one_column_is_no_row() {
+fn blank_line_is_no_row_of_a_table_with_further_columns() {
     for ddl in [
-        "CREATE TABLE t (name TEXT)",
+        "CREATE TABLE t (name TEXT, note TEXT)",
         "CREATE TABLE t (id UUID, name TEXT, CONTENT KEY id ON DUPLICATE KEEP)",
         "CREATE TABLE t (id UUID, name TEXT, CONTENT KEY id)",
         "CREATE TABLE t (id BLOB PRIMARY KEY DEFAULT (randomblob(16)), name TEXT)",
@@ -288,8 +288,7 @@ fn blank_line_of_a_file_with_one_column_is_no_row() {
                 let input = "name\n\nada\n \n\nbob\n\n".replace('\n', line_end);
                 let (mut database, options) =
                     (Database::new(ddl), ImportOptions { null_text, ..ImportOptions::default() });
-                let notice = database.import_with(&input, &options).unwrap().notices.pop();
-                assert_eq!(notice.unwrap(), "skipped 3 empty lines; with --null '', each is a row");
+                database.import_with(&input, &options).unwrap();
                 let names = database.query_literals("SELECT name FROM t ORDER BY name");
                 assert_eq!(names, "'ada';'bob'", "{ddl}: {input:?}");
             }
@@ -299,19 +298,13 @@ fn blank_line_of_a_file_with_one_column_is_no_row() {
 
 #[test]
 fn null_of_a_table_with_one_column_survives_an_export() {
-    let (ddl, expected) = ("CREATE TABLE t (name TEXT)", "NULL;'';' ';NULL");
+    let ddl = "CREATE TABLE t (name TEXT)";
     let mut source = Database::new(ddl);
     source.query("INSERT INTO t VALUES (NULL), (''), (' '), (NULL)");
-    assert_eq!(source.export(Csv), "name\n,\n\"\"\n\" \"\n,\n");
+    assert_eq!(source.export(Csv), "name\n\n\"\"\n\" \"\n\n");
     for format in [Csv, anabranch_transfer::Format::Tsv] {
         let mut database = Database::new(ddl);
-        assert_eq!(database.import(source.export(format) + "\n", format).unwrap().row_count, 4);
-        assert_eq!(database.query_literals("SELECT * FROM t"), expected);
+        database.import(source.export(format), format).unwrap();
+        assert_eq!(database.query_literals("SELECT * FROM t"), "NULL;'';' ';NULL");
     }
-
-    // Release 0.2.0 exports such a NULL as an empty line.
-    let mut database = Database::new(ddl);
-    let options = ImportOptions { null_text: Some(String::new()), ..ImportOptions::default() };
-    database.import_with("name\n\n\"\"\n\" \"\n\n", &options).unwrap();
-    assert_eq!(database.query_literals("SELECT * FROM t"), expected);
 }

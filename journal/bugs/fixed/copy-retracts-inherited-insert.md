@@ -31,16 +31,17 @@ is dropped. If the copy has pushed the insert, the new key is therefore reported
 
 ## Attempts that failed
 
-None.
+The first version let `migrate abort` reduce the inherited insert and its delete to their net change, which lost the delete again. Inherited commits now stay stashed there too.
 
 ## Cost
 
 A reboot looks like a copy. An insert from before it and its delete after it are two writes, so the clone has uncommitted changes although `diff` shows none, and another clone's insert
 of that key can conflict. A clone with stashed commits gains at most one more for each reboot. No format changes. Not timed.
 
-If the original undoes its edits completely, the copy still delivers them, as after `reset --hard`.
+If the original undoes its edits completely, the copy still delivers them, as after `reset --hard`. A `reset` in the copy rewrites the inherited commits and removes their mark,
+so an insert and its delete then cancel out.
 
 ## Tests
 
 `clone/copy_cannot_delete_uncommitted_insert`, `clone/copy_rekeys_one_of_two_uncommitted_inserts`, `clone/copy_deletes_insert_that_migration_has_stashed`,
-`clone/original_rekeys_insert_that_its_copy_has_pushed`, and `copy_deletes_and_rekeys_inherited_inserts_in_either_order_of_the_pushes` in `client/tests/client/sync/repeated_commits.rs`.
+`clone/abort_in_copy_loses_delete_of_inherited_insert`, `clone/original_rekeys_insert_that_its_copy_has_pushed`, and `copy_deletes_and_rekeys_inherited_inserts_in_either_order_of_the_pushes` in `client/tests/client/sync/repeated_commits.rs`.

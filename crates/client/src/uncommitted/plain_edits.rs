@@ -7,6 +7,7 @@ use anabranch_history::{
 };
 use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, Snapshot, TableSchema};
 
+use super::count_inherited_commits;
 use crate::Result;
 
 /// Updated cells, and with `None` the inserted and deleted rows.
@@ -45,7 +46,8 @@ pub(crate) fn count_stashed_commits(
             count = index;
         }
     }
-    Ok(count)
+    // A net change would lack the delete of an inherited insert, which another copy of the clone may commit.
+    Ok(count.max(count_inherited_commits(commits)))
 }
 
 /// Returns whether `commit` deletes one of `rows` with an action on a row that they lack. A net change would

@@ -158,11 +158,14 @@ pub(super) struct IndexReader {
     older: LogTimeline,
     /// `None` if the index does not belong to the branch.
     bounds: OnceLock<Option<Bounds>>,
-    /// The records of each subject that has any, with the position from which they are complete.
-    subjects: Mutex<HashMap<Vec<u8>, (u64, Arc<Layer>)>>,
+    /// The records of each subject that has any.
+    subjects: Mutex<HashMap<Vec<u8>, SubjectRecords>>,
     /// The bytes of entries that lookups have decoded.
     decoded_length: AtomicU64,
 }
+
+/// A position, and all indexed records of one subject from there on.
+type SubjectRecords = (u64, Arc<Layer>);
 
 /// What a branch has on either side of an index.
 struct Bounds {

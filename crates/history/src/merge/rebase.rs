@@ -5,11 +5,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_table::{Key, RowId, SchemaVersion};
-use anabranch_tree::{LayeredTree, Tree};
+use anabranch_tree::{LayeredTree, Tree, map_batch};
 use bytes::Bytes;
 
 use super::OrConflicts;
-use super::pool::map_in_pool;
 use crate::branch::{VersionState, collect_lineage_trees, collect_rows_trees};
 use crate::effect::{BaseEffect, LineageEffect, Relocations, TreeEffect};
 use crate::record::{compact_pair, list_differences, list_row_changes};
@@ -326,9 +325,11 @@ impl Rebaser<'_> {
             context.add_work(count as u32)?;
             Ok(count > 0 && further_count.fetch_add(count, Ordering::Relaxed) + count >= max_count)
         };
-        let list_sources = |row: &RowId| -> Result<Option<Vec<RowId>>> {
+        // A lookup or an aggregate can change the targets of a row that nobody wrote.
+        let mut sources = rebased.take_rows(self.get_previous_version());
+        sources.extend(lineage_map.list_remapped_sources(reader.nodes, old_lineage, lineage)?);
+        for row in changed_rows {
             let distinct_lineages = if lineage_map.is_identity(row.table) { 1 } else { 2 };
-            let mut sources = Vec::new();
             for lineage in &[lineage, old_lineage][..distinct_lineages] {
                 let row_sources = lineage_map.get_sources(reader.nodes, lineage, row)?;
                 if count_further_rows(row_sources.len())? {
@@ -336,15 +337,7 @@ impl Rebaser<'_> {
                 }
                 sources.extend(row_sources.into_iter().map(|source| source.row));
             }
-            Ok(Some(sources))
-        };
-        // A lookup or an aggregate can change the targets of a row that nobody wrote.
-        let mut sources = rebased.take_rows(self.get_previous_version());
-        sources.extend(lineage_map.list_remapped_sources(reader.nodes, old_lineage, lineage)?);
-        let Some(changed_sources) = map_in_pool(changed_rows, list_sources)? else {
-            return Ok(None);
-        };
-        sources.extend(changed_sources.into_iter().flatten());
+        }
 
         let (output, first_position) =
             (run.get_output(plan), reader.branch.get_first_position(version));
@@ -377,7 +370,10 @@ impl Rebaser<'_> {
                 }
                 Ok(Some(TracedSource { targets: Some(targets), rebased_rows, is_moved }))
             };
-            let Some(traces) = map_in_pool(batch, trace_source)? else { return Ok(None) };
+            // Only the rows that can move repay the threads of a pool, and none repay starting one.
+            let traces: Result<Option<Vec<_>>> =
+                map_batch(batch, moving.len(), usize::MAX, trace_source);
+            let Some(traces) = traces? else { return Ok(None) };
             for (source, trace) in batch.iter().zip(traces) {
                 trace
                     .rebased_rows

@@ -228,6 +228,41 @@ fn bulk_push_beside_other_commits_needs_no_sync_in_a_round_and_survives_a_crash(
 }
 
 #[test]
+fn group_of_late_pushes_is_prepared_once_on_the_result_of_the_previous_one() {
+    const CLONE_COUNT: u64 = 8;
+    const PUSH_COUNT: u64 = 10;
+    let cluster = TestCluster::start(3);
+    let mut admin = create_tracker(&cluster);
+    admin.write("INSERT INTO issues (id) VALUES (0)");
+    let clones = Vec::from_iter((0..CLONE_COUNT).map(|_| clone_tracker(&cluster)));
+    admin.upgrade("ALTER TABLE issues ADD COLUMN body TEXT");
+    let sum_metric = |name| (0..3).map(|index| read_metric(&cluster, index, name)).sum::<u64>();
+    let (initial_work, initial_pass_count) =
+        (sum_metric("merge_work_total"), sum_metric("preparation_seconds_count"));
+    std::thread::scope(|scope| {
+        for (index, mut clone) in (0..).zip(clones) {
+            scope.spawn(move || {
+                let ids = index * PUSH_COUNT + 1..=(index + 1) * PUSH_COUNT;
+                let insert = |id| clone.commit(&format!("INSERT INTO issues (id) VALUES ({id})"));
+                let commits = Vec::from_iter(ids.map(insert));
+                clone.migrate();
+                for commit in commits {
+                    assert!(matches!(clone.push(&commit), PushStatus::Accepted(_)));
+                }
+            });
+        }
+    });
+    // Each round has adopted its preparation as it was.
+    assert_eq!(sum_metric("merge_work_total"), initial_work);
+    assert!(
+        sum_metric("preparation_seconds_count") - initial_pass_count <= CLONE_COUNT * PUSH_COUNT
+    );
+    admin.pull();
+    let row_count = admin.query_integer("SELECT count(*) FROM issues");
+    assert_eq!(row_count as u64, CLONE_COUNT * PUSH_COUNT + 1);
+}
+
+#[test]
 fn late_push_does_not_wait_for_the_preparation_of_unrelated_tables() {
     let cluster = TestCluster::start(1);
     let mut admin = create_tracker(&cluster);

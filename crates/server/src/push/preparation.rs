@@ -44,9 +44,6 @@ const MAX_LONG_COUNT: usize = 4;
 const SHORT_WORK: (u64, u64) = (96 << 10, 2 << 10);
 /// A preparation that is at most this many commits behind is submitted.
 const MAX_LAG_COMMIT_COUNT: u64 = 16;
-/// A round places, indexes and encodes this many commits of a group in the time that it needs for one
-/// commit of lag. A further pass cannot save it more than half while the former takes longer.
-const GROUP_COMMITS_PER_LAG: u64 = 4;
 /// The most passes before a submission. They also end when the lag stops shrinking.
 const MAX_PASS_COUNT: usize = 8;
 /// A smaller group is merged on one thread, so that it does not wait for the pool.
@@ -305,7 +302,7 @@ impl Preparer {
             let lag = get_position(&state)?.saturating_sub(position);
             if get_basis(&state, path)? != basis {
                 group.pushes[0].prepared = None;
-            } else if lag <= MAX_LAG_COMMIT_COUNT.max(group.count_commits() / GROUP_COMMITS_PER_LAG)
+            } else if lag <= MAX_LAG_COMMIT_COUNT
                 || lag >= previous_lag
                 || pass_count >= MAX_PASS_COUNT
             {
@@ -387,7 +384,9 @@ impl Preparer {
             // Running inside the global thread pool makes the merge divide small batches too.
             return Ok(Some(rayon::scope(|_| prepare(&self.storage.history))));
         }
-        let budget = Arc::new(WorkBudget::new(SHORT_WORK.0 + SHORT_WORK.1 * group.count_commits()));
+        let commit_count: usize = group.pushes.iter().map(|push| push.commits.len()).sum();
+        let commit_count = commit_count.min(MAX_GROUP_COMMIT_COUNT) as u64;
+        let budget = Arc::new(WorkBudget::new(SHORT_WORK.0 + SHORT_WORK.1 * commit_count));
         let nodes = self.storage.get_nodes().with_budget(&budget);
         let history = self.storage.history.with_nodes(&nodes);
         let preparation = match group.pushes.len() >= POOLED_PUSH_COUNT {
@@ -415,12 +414,6 @@ impl Preparer {
 }
 
 impl Group {
-    /// Returns the number of commits, or [`MAX_GROUP_COMMIT_COUNT`] if that is less.
-    fn count_commits(&self) -> u64 {
-        let commit_count: usize = self.pushes.iter().map(|push| push.commits.len()).sum();
-        commit_count.min(MAX_GROUP_COMMIT_COUNT) as u64
-    }
-
     /// Returns the non-empty ones of the `parts`, each of which lists indexes of pushes.
     fn divide(self, callers: Callers, parts: Vec<Vec<usize>>) -> Vec<Vec<WaitingPush>> {
         let members = self.requests.into_iter().zip(self.pushes).zip(callers);

@@ -35,8 +35,9 @@ const MIN_DOWNLOAD_CHUNK_COUNT: usize = 64;
 /// entries this close to the end of the log, which is in memory.
 const MAX_INLINE_ENTRY_COUNT: u64 = 4;
 const MAX_INLINE_DISTANCE: u64 = 1024;
-/// The limit of a reply while the leader is busy. Each entry then has hundreds of commits.
-const MAX_BUSY_COMMIT_COUNT: u64 = 32;
+/// The limit of a reply while the leader is busy. Each entry then has hundreds of commits. In a burst a store
+/// lacks about 300, and omitting those would only add a request. See `journal/decisions/bursts-on-the-leader.md`.
+const MAX_BUSY_COMMIT_COUNT: u64 = 1024;
 /// The length of SQL text at which a page of migrations ends.
 const MIGRATION_PAGE_BYTES: usize = 4 << 20;
 /// Replaying one commit costs about as much as copying the chunks of this many rows.

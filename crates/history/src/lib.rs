@@ -38,6 +38,7 @@ mod mutation;
 mod older_versions;
 mod omitted_write;
 mod operation;
+mod preload;
 mod push;
 mod record;
 mod replay;

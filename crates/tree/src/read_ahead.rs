@@ -6,8 +6,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use anabranch_store::read_without_blocking;
+use bytes::Bytes;
+
 use crate::error::Result;
-use crate::node::{Link, Node};
+use crate::node::{Children, Link, Node};
 use crate::node_store::{CachePolicy, NodeStore};
 use crate::tree::Tree;
 
@@ -19,9 +22,35 @@ impl NodeStore {
     pub(crate) fn find_loaded_node(&self, link: &Link) -> Option<Arc<Node>> {
         link.node.clone().or_else(|| self.find_cached_node(&link.hash))
     }
+
+    /// Returns and caches the target of `link` if that needs no disk. Otherwise it starts the read.
+    fn preload_node(&self, link: &Link) -> Option<Arc<Node>> {
+        self.find_loaded_node(link).or_else(|| {
+            let chunks = self.get_chunk_store();
+            let chunk = read_without_blocking(|| {
+                chunks.find_chunk(&link.hash).ok_or_else(|| chunks.start_read(&link.hash))
+            });
+            let node = Arc::new(Node::decode(chunk.ok()?, Children::new()).ok()?);
+            self.cache_node(Arc::clone(&node));
+            Some(node)
+        })
+    }
 }
 
 impl Tree {
+    /// Caches the nodes on the path to `key` that are in the page cache, and starts the read of the first that
+    /// is not. Returns the value if the leaf has it. This never waits for the disk, and reports no damage.
+    pub fn preload_key(&self, nodes: &NodeStore, key: &[u8]) -> Option<Bytes> {
+        let mut node = nodes.preload_node(self.root.as_ref()?)?;
+        while !node.is_leaf() {
+            // A value node has no entries.
+            let index = (node.len() > 0).then(|| node.find_child(key))?;
+            let child = nodes.preload_node(&node.get_link(index))?;
+            node = (child.level() == node.get_child_level()).then_some(child)?;
+        }
+        node.get_inline_value(node.find_key(key).ok()?).map(|value| node.share_slice(value))
+    }
+
     /// Starts the reads that lookups of `keys` need, if `nodes` has [`NodeStore::with_read_ahead`].
     /// It waits for all but the last few. Ascending keys are the cheapest.
     pub fn start_key_reads<K: AsRef<[u8]>>(

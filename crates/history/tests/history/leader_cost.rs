@@ -341,3 +341,26 @@ fn late_rows_share_the_query_that_traces_them() {
     // A query for each row would read the whole table `row_count` times.
     assert!(work < (row_count * row_count / 2) as u64, "{work} units of work");
 }
+
+#[test]
+fn preloaded_push_reads_no_row_or_index_entry_in_its_merge() {
+    /// The work of reading one chunk from the store.
+    const READ_WORK: u64 = 24;
+    let schema = format!("{SCHEMA}; CREATE INDEX issues_by_title ON issues (title)");
+    let remote = Database::new(&schema).execute(&format_insert(1, 3000));
+    let commits = vec![remote.commit("UPDATE issues SET title = 't2500a' WHERE id = 1000")];
+    let (pushes, index) = ([Push { commits, ..Push::default() }], remote.build_write_index());
+    let nodes = remote.history.get_nodes();
+    let branch = nodes.get_object(&nodes.put_object(&remote.branch, &[]).unwrap()).unwrap();
+    let [cold_work, preloaded_work] = [false, true].map(|is_preloaded| {
+        let (nodes, budget) = (nodes.with_empty_cache(), Arc::new(WorkBudget::new(u64::MAX)));
+        if is_preloaded {
+            remote.history.with_nodes(&nodes).preload_push(&branch, &pushes[0]);
+        }
+        let history = remote.history.with_nodes(&nodes.with_budget(&budget));
+        assert_eq!(history.merge_pushes(&branch, &index, &pushes, None, 0).entries.len(), 1);
+        budget.get_work()
+    });
+    // Two roots, the leaf of the row, and the leaves of its old and new index entries.
+    assert_eq!(cold_work - preloaded_work, 5 * READ_WORK);
+}

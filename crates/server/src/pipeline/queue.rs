@@ -130,10 +130,11 @@ impl Pipeline {
         // Freeing a result takes a fifth of the time of a merge, so this thread does it outside the round.
         let _result = rehearsal.as_ref().and_then(|it| it.result.clone());
         let mut job = Some(Box::new(PushJob { request, rehearsal, reply, permit }));
-        if self.queued_count.load(Ordering::Relaxed) == 0
-            && let Some(runner) = self.runner.get().and_then(Weak::upgrade)
-        {
-            job = job.and_then(|job| runner.try_run_round(job));
+        if let Some(runner) = self.runner.get().and_then(Weak::upgrade) {
+            if self.queued_count.load(Ordering::Relaxed) == 0 {
+                job = job.and_then(|job| runner.try_run_round(job));
+            }
+            job.iter().for_each(|job| runner.preload_push(job));
         }
         if let Some(mut job) = job {
             // The round that has made this push wait moves the head, so none can adopt the result.

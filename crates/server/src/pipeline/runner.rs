@@ -85,6 +85,14 @@ impl RoundRunner {
         Some(push)
     }
 
+    /// Loads the nodes for `push` on the calling thread, unless its rehearsal has. This never waits for the disk.
+    pub(super) fn preload_push(&self, PushJob { request, rehearsal, .. }: &PushJob) {
+        let state = self.states.get_applied();
+        if let (None, Ok(log)) = (rehearsal, state.get_log(&request.path)) {
+            self.storage.history.preload_push(&log.branch, &request.push);
+        }
+    }
+
     fn run_round(
         &self,
         node: &Node,

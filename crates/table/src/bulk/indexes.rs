@@ -170,12 +170,11 @@ pub fn update_indexes(
     if let Some((mut job, writer)) = spill {
         return build_index_trees(&mut job, table, indexes, previous, writer.finish()?);
     }
-    edits.iter_mut().for_each(|it| it.sort_unstable_by(|left, right| left.key.cmp(&right.key)));
-    let edit_count = edits.iter().map(Vec::len).sum();
-    let jobs = Vec::from_iter(indexes.iter().zip(edits));
-    anabranch_tree::map_batch(&jobs, edit_count, usize::MAX, |&(&id, ref edits)| {
-        Ok((id, previous.get_tree(AccessPath::Index(id)).apply(context.nodes(), edits)?))
-    })
+    let trees = indexes.iter().zip(edits).map(|(&id, mut edits)| {
+        edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+        Ok((id, previous.get_tree(AccessPath::Index(id)).apply(context.nodes(), &edits)?))
+    });
+    trees.collect()
 }
 
 impl Snapshot {

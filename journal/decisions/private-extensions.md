@@ -53,6 +53,23 @@ The two builds ran alternately, with the seeds 2, 3 and 4, and all checks passed
 
 This disk has no cap, so its lock waits were a tenth of those on separate machines, and the p99 here is that of the saturated cores. The longer replies and the late commits were not measured apart. A test counts the disk syncs of each.
 
+A third run on separate machines had this change, together with others to the nodes and to the pacing of builds. Its 4,206 syncs waited 7 ms for a lock at p99 instead of 167, and spent 122 ms on the host instead of 220.
+37% had one disk sync instead of 17%, and 3% made further requests instead of 9%.
+
+## What went wrong
+
+The first version also applied large commits privately. A client test that expects a pushed update of 3,000 rows in the shared store failed. Each clone that synced before the daemon's next batch would have written those rows again, so a commit above 16 KiB advances the mirror.
+
+## What stands in the way
+
+| Cause | Measurement |
+|---|---|
+| The daemon's lag, which each sync applies | In that run a sync computed for 10 ms at the median and 38 ms at p99, against 3 and 8 ms at 5.5 commits a second. Bursts quadruple the lag |
+| No peak in that work | In a profile at 1.2 million rows, applying the reply is about 40% of a sync's computing. Over half of that reads the old rows of updates, mostly by decompressing blocks of deltas. No function has more than 8%. A cache of deltas that outlives a worker's command could save about a tenth, by arithmetic, and was not built |
+| Waits that the timing does not classify | 60 ms at p99. They are as long in syncs that read nothing from the disk, so reading leaves ahead would not remove them: syncs that read 256 kB to 4 MB waited only 3 ms more at the median. I did not find their cause. Writes that wait for the file system's journal, and time that the hypervisor takes, are the candidates |
+| A conflict with another clone's late commit | The leader [declines](resolving-on-the-remote.md#what-the-leader-resolves) a resolution that writes an older version than the push. The clone then needs a mirror of several versions: 3 requests, 9 to 11 disk syncs and 40 to 140 ms of computing at 300,000 rows. By reading, that explains the 0 to 2 such syncs in each run of 280 |
+| [Process start](process-start.md#linking-second-round) | 5 ms, of which 1.5 to 1.9 ms are the loading of the full program |
+
 ## Costs
 
 - A sync with more than about 55 new commits writes them to the clone's store, about 1 kB each, and still has two disk syncs. The first such sync of a segment has three, which was 15% of these short runs.

@@ -75,3 +75,21 @@ For 0.2.0, deleting the switch was tried again, with two builds that differ in n
 |---|---|---|---|---|
 | mimalloc | 581 | 670 | 620 | 8.0, 7.9, 8.3 ms |
 | Switching | 513 | 570 | 534 | 7.4, 7.2, 7.8 ms |
+
+## Linking, second round
+
+A forwarded sync spends about 5 ms outside its command. These are medians of 200 alternating syncs of one row, on tmpfs and one node, on reserved cores of a busy machine, without link-time optimization.
+It was one run. `/bin/true` took 1.5 ms.
+
+| Program | Outside the command, ms | Page faults |
+|---|---|---|
+| `anabranch` | 5.48 | 371 |
+| With packed relocations (`-z pack-relative-relocs`) | 5.33 | 354 |
+| And with the unwinder linked statically, instead of `libgcc_s` | 5.06 | 349 |
+| `anabranch-forward` | 3.59 | 109 |
+| With both changes | 3.42 | 103 |
+
+Neither change was kept, and each was only a linker argument. Packed relocations need glibc 2.36 at run time, and the static unwinder needs `--whole-archive` and a C toolchain that ships it, for 0.4 ms together.
+
+The 39,000 relocations of the release build write to 165 pages, and no source dominates: 35% point to strings and tables, 23% to functions, 20% to panic locations, and 14% are the global offset table.
+`anabranch-forward` avoids them, and the manual recommends it to agents. `fleet` measures `anabranch`, so its syncs are 1.5 to 1.9 ms slower than theirs.

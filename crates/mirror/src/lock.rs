@@ -16,6 +16,9 @@ use crate::{Mirror, Result};
 pub(crate) const MIN_WRITER_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVALS: RangeInclusive<Duration> =
     Duration::from_micros(400)..=Duration::from_millis(50);
+/// The concurrent pulls of a mirror that receive their entries even from a busy leader. Each one may repeat
+/// the entries of the others. See `journal/decisions/reply-permits.md`.
+const REPLY_PERMIT_COUNT: usize = 2;
 
 /// The locks of one mirror.
 pub(crate) struct MirrorLock<'a> {
@@ -60,6 +63,13 @@ impl MirrorLock<'_> {
     /// Returns whether a fetch daemon follows and compacts the mirror.
     pub fn has_daemon(&self) -> bool {
         self.is_locked(&self.format_daemon_name())
+    }
+
+    /// Returns one of the mirror's permits for a reply of any length, unless other pulls hold all of them.
+    pub fn try_acquire_reply_permit(&self) -> Option<Lock> {
+        let mut names = (0..REPLY_PERMIT_COUNT).map(|it| format!("{}-reply-{it}", self.reference));
+        // A pull works without a permit, so an error counts as none.
+        names.find_map(|name| self.store.try_polled_lock(&name).ok().flatten())
     }
 
     /// Returns whether another process is continuing `mirror`.

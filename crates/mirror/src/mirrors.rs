@@ -12,6 +12,7 @@ use std::time::Duration;
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, EntryReference, HistoryError};
 use anabranch_protocol::{PullRequest, SyncReply, SyncRequest};
+use anabranch_store::Lock;
 use anabranch_table::SchemaVersion;
 use anabranch_tree::DeltaScope;
 
@@ -50,6 +51,8 @@ pub struct PreparedPull {
     pub(crate) range: VersionRange,
     /// Whether a fetch daemon followed the mirror before the request.
     pub(crate) has_daemon: bool,
+    /// Present if the request has no limit.
+    _reply_permit: Option<Lock>,
 }
 
 impl Mirrors {
@@ -96,24 +99,24 @@ impl Mirrors {
     }
 
     fn prepare_pull_from(&self, start: Mirror, range: VersionRange) -> PreparedPull {
-        let has_daemon = self.has_daemon(range);
+        let (has_daemon, lock) = (self.has_daemon(range), self.catalog.get_lock(range));
+        let reply_permit =
+            (has_daemon && !self.is_daemon).then(|| lock.try_acquire_reply_permit()).flatten();
         let max_entry_count = match has_daemon {
             _ if self.is_daemon => MAX_REPLY_ENTRY_COUNT,
             true => extension::MAX_ENTRY_COUNT,
-            false if self.catalog.get_lock(range).has_writer(&start) => {
-                MAX_CONTENDED_REPLY_ENTRY_COUNT
-            }
+            false if lock.has_writer(&start) => MAX_CONTENDED_REPLY_ENTRY_COUNT,
             false => MAX_REPLY_ENTRY_COUNT,
         };
         let request = PullRequest {
             after: start.branch.get_tip(),
             max_version: Some(range.newest),
-            max_entry_count: Some(max_entry_count),
+            max_entry_count: reply_permit.is_none().then_some(max_entry_count),
             accepts_tree_difference: range.oldest == range.newest,
             should_wait: false,
             build: None,
         };
-        PreparedPull { request, start, range, has_daemon }
+        PreparedPull { request, start, range, has_daemon, _reply_permit: reply_permit }
     }
 
     fn has_daemon(&self, range: VersionRange) -> bool {

@@ -125,3 +125,24 @@ fn clone_whose_extension_has_a_late_commit_keeps_its_work_through_a_repair_and_a
         assert_converged(&remote, &[&clone]);
     }
 }
+
+#[test]
+fn long_backlog_comes_with_the_reply_unless_other_pulls_hold_both_permits() {
+    let remote = start_remote(true);
+    let template = Host::create(&remote, INITIAL_SEED, TRACKER_ROWS);
+    template.create_clone(VICTIM).unwrap();
+    (0..257).for_each(|_| push_from_neighbor(&template, INCREMENT));
+    let request_counts = [0, 1, 2].map(|held_count| {
+        let host = template.copy(INITIAL_SEED);
+        let (store, reference) = (open_store(&host), list_mirrors(&host).remove(0).0);
+        let acquire = |index| store.try_polled_lock(&format!("{reference}-reply-{index}"));
+        let _permits = Vec::from_iter((0..held_count).map(|it| acquire(it).unwrap().unwrap()));
+        let victim = host.open_clone(VICTIM).unwrap();
+        let client = victim.get_remote_client(None).unwrap();
+        let earlier_count = client.get_request_count();
+        victim.sync();
+        assert_eq!(victim.query("SELECT view_count FROM issues"), "257, 257");
+        client.get_request_count() - earlier_count
+    });
+    assert_eq!(request_counts, [1, 1, 2]);
+}

@@ -29,6 +29,10 @@ const MAX_HOLD_TIME: Duration = Duration::from_secs(60);
 const MIN_UNSATURATED_TIME: Duration = Duration::from_secs(10);
 const MAX_SATURATION_COUNT: u32 = 8;
 const SUSPENSION_TIME: Duration = Duration::from_secs(30);
+/// The limit stays during a suspension if this many windows without stalls, each with this share of the
+/// capacity, have come between those saturated ones.
+const MIN_UNSATURATED_COUNT: u32 = 2 * MAX_SATURATION_COUNT;
+const MIN_UNSATURATED_SHARE: f64 = 0.6;
 const MIN_BYTES_PER_SECOND: f64 = (24 << 20) as f64;
 /// A quota of requests ends as soon as one of bytes does if a request has about this length.
 pub(super) const MIN_REQUEST_BYTES: usize = 48 << 10;
@@ -48,6 +52,8 @@ pub(super) struct RateControl {
     /// The rate of the last saturated window, and whether a later one has reached the limit without stalls.
     saturated_rate: f64,
     has_held_limit: bool,
+    /// The windows that have reached the limit without stalls since the first of the counted saturations.
+    unsaturated_count: u32,
     next_start: Instant,
     hold_time: Duration,
     probe_time: Instant,
@@ -88,6 +94,7 @@ impl RateControl {
             probe_start_capacity: None,
             saturated_rate: 0.0,
             has_held_limit: false,
+            unsaturated_count: 0,
             next_start: time,
             hold_time: MIN_HOLD_TIME,
             probe_time: time,
@@ -134,6 +141,7 @@ impl RateControl {
         {
             self.record_saturation(rate, end);
         } else if window.has_reached_limit {
+            self.unsaturated_count += u32::from(rate >= self.capacity * MIN_UNSATURATED_SHARE);
             self.raise_limit(end);
         }
     }
@@ -157,7 +165,7 @@ impl RateControl {
             return;
         }
         if time > self.last_saturation_time + MIN_UNSATURATED_TIME {
-            self.saturation_count = 0;
+            (self.saturation_count, self.unsaturated_count) = (0, 0);
         }
         (self.saturation_count, self.last_saturation_time) = (self.saturation_count + 1, time);
         if self.saturation_count == MAX_SATURATION_COUNT {
@@ -186,10 +194,12 @@ impl RateControl {
         self.probe_time = time + self.hold_time;
     }
 
-    /// Ignores stalls for [`SUSPENSION_TIME`]. Only a capacity that probes have confirmed limits the rate then.
+    /// Ignores stalls for [`SUSPENSION_TIME`]. The capacity still limits the rate if probes have confirmed it,
+    /// or if the limit has ended the stalls most of the time.
     fn suspend_control(&mut self, time: Instant) {
         let (capacity, suspension_end) = (self.capacity, time + SUSPENSION_TIME);
-        let limit = (self.hold_time > MIN_HOLD_TIME * HOLD_FACTOR)
+        let limit = (self.hold_time > MIN_HOLD_TIME * HOLD_FACTOR
+            || self.unsaturated_count >= MIN_UNSATURATED_COUNT)
             .then_some(MIN_BYTES_PER_SECOND.max(capacity * RATE_SHARE));
         *self =
             Self { limit, capacity, probe_time: suspension_end, suspension_end, ..Self::new(time) };
@@ -301,6 +311,24 @@ mod tests {
         let limits = windows
             .map(|(rate, is_stalled)| record_window(&mut control, &mut time, rate, is_stalled));
         assert_eq!(limits, [100, 100, 120, 64, 100, 100, 100]);
+    }
+
+    #[test]
+    fn suspension_keeps_a_limit_that_has_ended_the_stalls_most_of_the_time() {
+        let limits = [1, 3].map(|unsaturated_count| {
+            let mut time = Instant::now();
+            let mut control = RateControl::new(time);
+            let mut limit = record_window(&mut control, &mut time, 125, true);
+            for _ in 1..MAX_SATURATION_COUNT {
+                for _ in 0..unsaturated_count {
+                    control.probe_time = time + MAX_HOLD_TIME;
+                    record_window(&mut control, &mut time, 100, false);
+                }
+                limit = record_window(&mut control, &mut time, 110, true);
+            }
+            limit
+        });
+        assert_eq!(limits, [0, 100]);
     }
 
     #[test]

@@ -84,4 +84,4 @@ The last column is three runs at once on one disk, with 125 s of load and 16 cod
 The limits detect repeated builds, continual or absent collections, and a peak of more than twice today's. **The earlier collector of `f8e0d1bf` meets them too**, because its peaks differ little at this size.
 
 The script does not assert that the switches come under load. They did in all seven runs, but the load lasted only 1.5 to 1.7 times as long, and a slow machine would fail by chance.
-The longer load did not widen that margin. I did not find out why its switches came later, or why one came 27 s after the nodes' last build.
+The longer load did not widen that margin. Its switches came up to 27 s after the nodes' last build. [They waited for the stores](../decisions/syncs-beside-background-work.md#the-late-switch), whose builds the rate limit slowed.

@@ -124,7 +124,8 @@ parentheses the percentage of time in which a sync would wait for the quota.
 | **That growth, and suspend it after 8 without a gap of 10 s** | 107 (0.3) | 39 (0.5) | 137 | 89 | 180 | 148 |
 
 The last is kept: a limit stays only while it ends the stalls. The simulation suspended it for 15 to 60 s, and the code does so for 30 s. The price is that a disk which other processes keep
-saturated gets no relief from background work during that time.
+saturated gets no relief from background work during that time. Under the load of a large fleet that suspension also began on disks with a quota, so
+[the control has changed since](syncs-beside-background-work.md#the-rate-control).
 
 Two ideas were rejected without code. Never going below half of the best rate fails when others take most of the quota, which needs about six reductions in a row. Subtracting the stolen time
 that the kernel reports misses a paused disk. I had guessed that reaching the floor is a sufficient sign, but random pauses keep the limit low without reaching it.

@@ -40,7 +40,7 @@ sends it again.
 ## Measurements
 
 After a bulk commit of 1,000,000 rows and 101,000 pushes, each node's directory had 157 to 159 MB.
-The share of checkpoints in the latency tail has not been isolated.
+On a disk with a quota, each checkpoint stalled the Raft log for half a second or more, so [its writes are now paced](syncs-beside-background-work.md).
 
 ## The exact rules
 

@@ -1,7 +1,7 @@
 //! Writes the trees that a node holds in memory without delaying its Raft log.
 //!
 //! Those are about 100 MB, which a throttled disk takes a second to accept. Sent at once, they would use up
-//! its quota for that time. See `journal/decisions/bulk-pacing.md`.
+//! its quota for that time. See `journal/decisions/syncs-beside-background-work.md`.
 
 use std::time::{Duration, Instant};
 

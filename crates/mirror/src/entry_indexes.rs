@@ -2,6 +2,7 @@
 
 use anabranch_history::EntryIndex;
 use anabranch_migrate::Plan;
+use anabranch_store::BulkPriority;
 use anabranch_table::{ChainHash, SchemaVersion};
 
 use crate::run_cache::{ENTRY_INDEX_PREFIX, get_name};
@@ -34,7 +35,7 @@ pub(crate) fn extend_entry_index(mirrors: &Mirrors, plan: &Plan) -> Result<()> {
     require_free_space(store, REQUIRED_FREE_BYTES)?;
     let nodes = store.create_bulk_nodes()?;
     // The write guard delays collections, so this must not starve.
-    let hash = store.run_in_pool(store.get_awaited_priority(), || -> Result<_> {
+    let hash = store.run_in_pool(BulkPriority::Low, || -> Result<_> {
         Ok(nodes.put_object(&EntryIndex::build(&nodes, &mirror.branch, earlier.as_ref())?, &[])?)
     })?;
     nodes.get_chunk_store().sync()?;

@@ -258,34 +258,47 @@ impl<'a> RunCache<'a> {
     pub(crate) fn prepare_initial_run(&self, previous: &Plan) -> Result<()> {
         let guard = self.store.chunks.begin_write()?;
         let previous_cache = RunCache::new(self.store, previous);
-        let (Some(source), Some(start), None) =
-            (previous_cache.read_result()?, self.read_result()?, self.read_initial_run()?)
+        let (Some(source), Some(CachedRun { run: start, pin: Some(start_hash) })) =
+            (previous_cache.read_result()?, self.read_result()?)
         else {
             return Ok(());
         };
+        let (chunks, name, input) =
+            (&self.store.chunks, self.get_initial_name(), source.run.get_output(previous));
+        let root = input.compute_root_hash(self.store.history.get_nodes());
+        let root = root.map_err(HistoryError::from)?;
+        if self.read_initial_run()?.is_some_and(|run| run.get_input_root() == root) {
+            return Ok(());
+        }
+        // The result moves on meanwhile, so this reference keeps the start. Its users accept a run on any
+        // input. An eviction of the result removes it, unless it precedes this write.
+        chunks.write_reference(&name, &start_hash)?;
+        if self.read_reference(RESULT_PREFIX)?.is_none() {
+            return Ok(chunks.delete_reference(&name)?);
+        }
         drop(guard);
         let job = self.store.chunks.begin_job()?;
         let nodes = self.store.with_handle(job.get_store().clone()).create_bulk_nodes()?;
         let context = self.store.history.get_context().clone().with_nodes(&nodes);
-        let input = source.run.get_output(previous);
         let row_count = self.plan.count_input_rows(&input);
         let run = run_within_budget(&self.store.chunks, &context, row_count, || {
-            self.store.run_in_pool(context.get_priority(), || {
-                self.propagate_and_persist(&context, &start.run, &input)
+            self.store.run_in_full_pool(context.get_priority(), || {
+                self.propagate_and_persist(&context, &start, &input)
             })
         });
         let _guard = job.finish()?;
         // Without either reference, the run may refer to collected chunks or derive from a diverged result.
         let has_sources = || -> Result<bool> {
             Ok(previous_cache.read_reference(RESULT_PREFIX)? == source.pin
-                && self.read_reference(RESULT_PREFIX)? == start.pin)
+                && chunks.read_reference(&name)? == Some(start_hash))
         };
         if has_sources()?
             && let Some(hash) = store_run(&nodes, &run?)?.pin
+            && has_sources()?
         {
-            self.store.chunks.write_reference(&self.get_initial_name(), &hash)?;
-            if !has_sources()? {
-                self.store.chunks.delete_reference(&self.get_initial_name())?;
+            chunks.write_reference(&name, &hash)?;
+            if self.read_reference(RESULT_PREFIX)?.is_none() {
+                chunks.delete_reference(&name)?;
             }
         }
         Ok(())

@@ -3,37 +3,100 @@
 //! Such a clone pulls the commits between the two upgrades under work of an older version, which needs the
 //! mirror of all those versions. If its work conflicts with them, it needs a run on the rows without them.
 //! Both cost as much as those commits, and are the same for all clones of a store.
+//! The work has its own thread, so that it does not keep the build from following the mirror.
 //! See `journal/decisions/skipping-a-version.md`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use anabranch_history::Branch;
 use anabranch_migrate::Plan;
+use anabranch_store::BulkPriority;
 use anabranch_table::SchemaVersion;
 
+use crate::entry_indexes::extend_entry_index;
 use crate::upgrade_builder::require_free_space;
 use crate::{MirrorStore, Mirrors, RemoteLog, Result, RunCache, VersionRange};
 
-/// Work over more commits is left to the first clone that needs it, because the switch waits for a build.
+/// Work over more commits is left to the first clone that needs it.
 const MAX_COMMIT_COUNT: u64 = 1 << 17;
 /// An estimate of the leaves that one commit of a few scattered rows rewrites.
 const BYTES_PER_COMMIT: u64 = 16 << 10;
 
-/// The part of one build that serves those clones.
-#[derive(Default)]
+/// The pause between two passes, which ends early when the store gets the migration's result.
+const PASS_INTERVAL: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The thread of one build that serves those clones and extends the entry index. Dropping it cancels the work.
 pub(crate) struct SkipPreparation {
-    has_tried_initial_run: bool,
-    has_composition_failed: bool,
+    should_stop: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
 }
 
 impl SkipPreparation {
-    /// Does the outstanding work for `plan`, whose result the background view `store` has. Failed work is
-    /// not repeated: the `migrate` that needs it does it, and reports the cause.
-    pub fn advance(&mut self, store: &MirrorStore, remote: &RemoteLog, plan: &Plan) {
-        if !std::mem::replace(&mut self.has_tried_initial_run, true) {
-            prepare_initial_run(store, remote, plan).ok();
-        }
-        self.has_composition_failed = self.has_composition_failed
-            || compose_older_versions(store, remote, plan.previous_schema().version).is_err();
+    /// Starts the work for `plan`. `is_running` is set until each part has been done once.
+    pub fn start(
+        store: &MirrorStore,
+        remote: &RemoteLog,
+        plan: &Arc<Plan>,
+        is_running: &Arc<AtomicBool>,
+    ) -> Self {
+        let should_stop = Arc::<AtomicBool>::default();
+        let (store, remote, plan) = (store.clone(), remote.clone(), Arc::clone(plan));
+        let (stop_flag, running_flag) = (Arc::clone(&should_stop), Arc::clone(is_running));
+        let run = move || {
+            // The `migrate` that needs failed work does it, and reports the cause.
+            run_passes(store, &remote, &plan, &stop_flag, &running_flag).ok();
+            running_flag.store(false, Ordering::Relaxed);
+        };
+        is_running.store(true, Ordering::Relaxed);
+        let thread = std::thread::Builder::new().name("skip-preparation".into()).spawn(run).ok();
+        Self { should_stop, thread }
     }
+}
+
+impl Drop for SkipPreparation {
+    fn drop(&mut self) {
+        self.should_stop.store(true, Ordering::Relaxed);
+        drop(self.thread.take().map(JoinHandle::join));
+    }
+}
+
+fn run_passes(
+    mut store: MirrorStore,
+    remote: &RemoteLog,
+    plan: &Plan,
+    should_stop: &Arc<AtomicBool>,
+    is_running: &AtomicBool,
+) -> Result<()> {
+    let (is_stopped, mut can_compose) = (|| should_stop.load(Ordering::Relaxed), true);
+    while !is_stopped() {
+        // An old view would keep removed segments open.
+        let view = store.open_background_view()?;
+        // Commands may wait for a composition, so it must not starve.
+        let context = (view.history.get_context().clone())
+            .with_priority(BulkPriority::Low)
+            .with_cancellation(Arc::clone(should_stop));
+        store = MirrorStore { history: view.history.with_context(context), ..view };
+        let has_result = || RunCache::contains(&store, &plan.schema().chain_hash);
+        let had_result = has_result()?;
+        can_compose = can_compose
+            && compose_older_versions(&store, remote, plan.previous_schema().version).is_ok();
+        if had_result && !is_stopped() {
+            extend_entry_index(&Mirrors::open(&store, remote.clone())?, plan).ok();
+            if is_running.load(Ordering::Relaxed) && !is_stopped() {
+                prepare_initial_run(&store, remote, plan).ok();
+            }
+            is_running.store(false, Ordering::Relaxed);
+        }
+        let end_time = Instant::now() + PASS_INTERVAL;
+        while !is_stopped() && Instant::now() < end_time && (had_result || !has_result()?) {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+    Ok(())
 }
 
 /// Returns the mirror of `version`, and the range from the oldest live version that a mirror holds, if that is
@@ -80,9 +143,7 @@ fn compose_older_versions(
     remote: &RemoteLog,
     version: SchemaVersion,
 ) -> Result<()> {
-    let (_guard, priority) = (store.chunks.begin_write()?, store.get_awaited_priority());
-    let context = store.history.get_context().clone().with_priority(priority);
-    let store = &MirrorStore { history: store.history.with_context(context), ..store.clone() };
+    let _guard = store.chunks.begin_write()?;
     let mirrors = Mirrors::open(store, remote.clone())?;
     let Some((branch, range)) = find_wide_range(&mirrors, version)? else { return Ok(()) };
     let first_position = match mirrors.get_catalog().read_mirror(range)? {
@@ -94,5 +155,5 @@ fn compose_older_versions(
     if !is_within_limits(store, &branch, first_position) {
         return Ok(());
     }
-    store.run_in_pool(priority, || mirrors.get_catalog().compose_mirror(range))
+    store.run_in_full_pool(BulkPriority::Low, || mirrors.get_catalog().compose_mirror(range))
 }

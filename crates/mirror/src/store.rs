@@ -87,8 +87,26 @@ impl MirrorStore {
         run: impl Fn() -> T + Sync,
     ) -> T {
         let divisor = if priority == BulkPriority::Normal { 1 } else { 4 };
+        let thread_count = self.history.get_context().get_thread_count().div_ceil(divisor);
+        Self::run_on_threads(thread_count, priority, run)
+    }
+
+    /// Like [`Self::run_in_pool`], with all threads at any priority.
+    pub(crate) fn run_in_full_pool<T: Send>(
+        &self,
+        priority: BulkPriority,
+        run: impl Fn() -> T + Sync,
+    ) -> T {
+        Self::run_on_threads(self.history.get_context().get_thread_count(), priority, run)
+    }
+
+    fn run_on_threads<T: Send>(
+        thread_count: usize,
+        priority: BulkPriority,
+        run: impl Fn() -> T + Sync,
+    ) -> T {
         let builder = rayon::ThreadPoolBuilder::new()
-            .num_threads(self.history.get_context().get_thread_count().div_ceil(divisor))
+            .num_threads(thread_count)
             .start_handler(move |_| priority.apply_to_current_thread());
         builder.build().map_or_else(|_| run(), |pool| pool.install(&run))
     }

@@ -4,8 +4,8 @@
 //! propagated to the mirror's head again and again, so the switch adds only the last few commits.
 //! Nothing depends on it: it only fills the [`RunCache`]. See `journal/decisions/building-ahead.md`.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::get_sibling_prefix;
 use crate::catch_up::{CatchUp, FOLLOW_INTERVAL};
-use crate::entry_indexes::extend_entry_index;
 use crate::hint_file::HintFile;
 use crate::run_cache::is_large;
 use crate::skipping_clones::SkipPreparation;
@@ -31,6 +30,8 @@ use crate::{
 const FOLLOW_PAUSE_FACTOR: u32 = 2;
 /// The commits of a pause lengthen the next propagation, so unlimited pauses could grow without end.
 const MAX_FOLLOW_PAUSE: Duration = Duration::from_secs(2);
+/// The longest delay of the switch by the preparation for clones that skip a version.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A low estimate of the disk space that a migration needs for each row that it reads.
 const BYTES_PER_ROW: u64 = 128;
@@ -52,6 +53,10 @@ struct BuildState {
     is_published: AtomicBool,
     /// Whether the switch need not wait for this store any longer.
     is_finished: AtomicBool,
+    /// Whether the [`SkipPreparation`] has yet to do each part once.
+    is_preparing: Arc<AtomicBool>,
+    /// When a report first waited only for that.
+    preparation_wait_start: OnceLock<Instant>,
     progress_count: AtomicU64,
 }
 
@@ -120,7 +125,7 @@ impl UpgradeBuilder {
             state: Arc::clone(&state),
             plan: None,
             catch_up: CatchUp::default(),
-            skip_preparation: SkipPreparation::default(),
+            skip_preparation: None,
         };
         let previous = self.build.take();
         let run = move || {
@@ -141,7 +146,9 @@ impl UpgradeBuilder {
             builder_id: self.id,
             chain_hash,
             progress_count: state.progress_count.load(Ordering::Relaxed),
-            is_finished: target.chain_hash == chain_hash && state.is_finished(),
+            is_finished: target.chain_hash == chain_hash
+                && state.is_finished()
+                && !state.waits_for_preparation(),
         })
     }
 }
@@ -171,6 +178,12 @@ impl BuildState {
         self.is_finished.load(Ordering::Relaxed)
     }
 
+    /// The timeout starts with the first call, so the build must have finished.
+    fn waits_for_preparation(&self) -> bool {
+        self.is_preparing.load(Ordering::Relaxed)
+            && self.preparation_wait_start.get_or_init(Instant::now).elapsed() < PREPARATION_TIMEOUT
+    }
+
     fn record_progress(&self) {
         self.progress_count.fetch_add(1, Ordering::Relaxed);
     }
@@ -184,7 +197,7 @@ struct BuildJob {
     plan: Option<Arc<Plan>>,
     owned_file_name: String,
     catch_up: CatchUp,
-    skip_preparation: SkipPreparation,
+    skip_preparation: Option<SkipPreparation>,
 }
 
 /// What one pass of a build has achieved.
@@ -205,6 +218,7 @@ impl BuildJob {
         }
         let result = self.follow_mirror();
         state.is_finished.store(true, Ordering::Relaxed);
+        self.skip_preparation = None;
         match result {
             Err(error) if !state.should_stop() => {
                 let cause = error.to_string();
@@ -282,6 +296,10 @@ impl BuildJob {
         let cache = RunCache::new(&store, &plan).with_suspension(&should_stop);
         // Each propagation of such a plan repeats a bulk step, so only the final head is worth one.
         let is_followed = !plan.needs_recomputation();
+        if is_followed && self.skip_preparation.is_none() {
+            self.skip_preparation =
+                Some(SkipPreparation::start(&store, &self.remote, &plan, &state.is_preparing));
+        }
         if cache.needs_preparation(&input)? {
             cache.prepare_result(&store.history, &input, &[], guard)?;
             let is_published = state.is_published.load(Ordering::Relaxed);
@@ -289,11 +307,6 @@ impl BuildJob {
             return Ok(if needs_pass { PassOutcome::Built } else { PassOutcome::Ended });
         }
         cache.follow_input(&input, guard)?;
-        if is_followed {
-            self.skip_preparation.advance(&store, &self.remote, &plan);
-            // Without the index, a clone decodes the entries itself.
-            extend_entry_index(&mirrors, &plan).ok();
-        }
         Ok(if is_followed { PassOutcome::Propagated } else { PassOutcome::Ended })
     }
 

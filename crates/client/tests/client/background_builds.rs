@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anabranch_client::{
     ConflictPolicy, MigrationSource, Options, Progress, PushOptions, Side, UpgradeMode,
 };
-use anabranch_store::{DiskStore, GcOptions, OsFileSystem};
+use anabranch_store::{ChunkHash, DiskStore, GcOptions, OsFileSystem};
 use parking_lot::Mutex;
 
 use crate::support::{
@@ -53,13 +53,13 @@ fn wait_until(description: &str, is_reached: impl Fn() -> bool) {
     }
 }
 
-fn list_reference_names(remote: &Remote, prefix: &str) -> Vec<String> {
+fn list_references(remote: &Remote, prefix: &str) -> Vec<(String, ChunkHash)> {
     let store = DiskStore::open(Arc::new(OsFileSystem), &remote.get_store_directory().unwrap());
-    store.unwrap().list_references(prefix).unwrap().into_iter().map(|(name, _)| name).collect()
+    store.unwrap().list_references(prefix).unwrap()
 }
 
 fn count_references(remote: &Remote, prefix: &str) -> usize {
-    list_reference_names(remote, prefix).len()
+    list_references(remote, prefix).len()
 }
 
 fn count_chunk_bytes(remote: &Remote) -> u64 {
@@ -324,10 +324,12 @@ fn daemon_leaves_no_work_over_the_missed_commits_to_clones_that_skip_a_version()
         late.sync();
         admin.migrate_to(3);
         admin.push(STAGE).unwrap();
+        // The reference of the initial run first names the result, whose input no longer changes.
         wait_until("the store has the initial run and the index", || {
-            let names = list_reference_names(&remote, "entry-index-");
-            count_references(&remote, "initial-run-") == 1
-                && names.iter().any(|name| name.ends_with("-3"))
+            let [initial, indexes, results] = ["initial-run-", "entry-index-", "migration-"]
+                .map(|it| list_references(&remote, it));
+            initial.iter().any(|(_, hash)| results.iter().all(|(_, it)| it != hash))
+                && indexes.iter().any(|(name, _)| name.ends_with("-3"))
         });
         admin.push(SWITCH).unwrap();
         late.migrate_and_sync(None, ConflictPolicy::Stop).unwrap();

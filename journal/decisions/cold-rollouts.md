@@ -71,6 +71,7 @@ of the reads can therefore meet a p99 of 50 ms, and only the cache can.
 
 ## What is left
 
+- Rehearsing every push took half of the leader's processor time in a burst. Rounds now [wait briefly for a fast disk](bursts-on-the-leader.md).
 - [A wave of late pushes](late-waves.md) exceeds what their queue accepts.
 - A store that exceeds three quarters of the available memory is not loaded at all.
 - Warm pushes beside a staged rekey have about three times the p99 of those without. The propagation is a quarter of a round, in many small parts, and takes the thread from about half

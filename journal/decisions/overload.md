@@ -38,6 +38,7 @@ after 0.65 s and about two thirds of the backlog within 3 s. I did not find why 
    clones received all of them. The longer the queue, the longer each reply, which is the feedback that kept the cluster down.
 
 A busy leader now omits more than 32 commits, and one process of each store fetches them. The limit applies only while it is busy, because otherwise it would add a round trip to syncs in an ordinary burst.
+It did so all the same with 1,000 stores, and [was raised to 1,024](bursts-on-the-leader.md).
 
 ## Fan-out
 

@@ -31,8 +31,12 @@ Both builds ran at the same time on 8 reserved cores, and all checks passed. The
 |---|---|---|---|---|---|---|
 | 5 | Before | 96 | 34 | 136 | 436 | 1,863 |
 | | After | 93 | 13 | 20 | 384 | 775 |
+| 6 | Before | 102 | 33 | 132 | 427 | 1,747 |
+| | After | 120 | 25 | 42 | 386 | 1,248 |
+| 7 | Before | 109 | 13 | 25 | 347 | 695 |
+| | After | 108 | 11 | 20 | 335 | 620 |
 
-The remaining ones found both permits taken, or had more than 256 entries and waited for the daemon to apply them; I did not count these apart. A test counts the requests with and without a free permit.
+The third pair shows little gain, and the runs are too short for a p99. The remaining requests probably found both permits taken, or confirmed a mirror that had passed the reply; I did not count these apart. A test counts the requests with and without a free permit.
 
 ## Costs
 

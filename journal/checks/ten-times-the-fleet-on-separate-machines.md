@@ -137,3 +137,7 @@ The killed node began the build again after its restart. The administrator's hos
 ## With the first speed changes
 
 **Question.** The queue of late pushes, the pacing of checkpoints and the clone's upgrade were each changed and timed on one machine. What is the tail now on capped disks and slow processors, and what causes it?
+
+## With all speed changes
+
+**Question.** Do the changes to the leader's bursts, the rate control and the requests of a sync lower that tail, and does the switch to the backfill come on time again?

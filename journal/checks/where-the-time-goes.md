@@ -291,3 +291,7 @@ All 29 of the slowest syncs waited for their own clone's upgrade. A `migrate` to
 **It fits,** with 3.3 GB free on the fullest node. One run at 96bca3fa, with `--rows 60000000 --clones 102 --stores 3 --rate 20000 --backlog 0 --duration 740 --steady 180 --build-time 270`, found another bug, however.
 One clone's delivery at version 3 downloaded a whole branch of 11 GB, five seconds after its store had collected version 1. That filled the host's disk and ended the run, so its history was not checked.
 The fastest 90% of the syncs took 18.2 ms on average: 5.3 for the process, 3.2 computing, 8.3 for the remote and 0.8 for the disk sync.
+
+## After the speed changes
+
+**Question.** Do the median and the p99 on 100 hosts come within 1.5 times and twice the limit, through a standard rollout with a checked history? Does any upgrade still take minutes?

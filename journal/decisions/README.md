@@ -8,6 +8,7 @@
 - [Building a version before the switch](building-ahead.md)
 - [Bulk work and the disk queue](bulk-pacing.md)
 - [The bulk sort and build pipeline](bulk-pipeline.md)
+- [Bursts of pushes on the leader](bursts-on-the-leader.md)
 - [Catching up a store's build](catching-up-a-build.md)
 - [The change feed](change-feed.md)
 - [Checkpoints of a node](checkpoints.md)
@@ -97,6 +98,7 @@
 - [A reference is one value in the guard, and not in the commit](reference-is-one-value.md)
 - [Rekey and its lineage](rekey-lineage.md)
 - [Scripts that the leader runs](remote-scripts.md)
+- [Two syncs of a store receive their entries even from a busy leader](reply-permits.md)
 - [Resolving in the clone](resolving-in-the-clone.md)
 - [Resolving on the remote](resolving-on-the-remote.md)
 - [How many earlier updates a choice restores](restored-chains.md)
@@ -118,6 +120,7 @@
 - [How the statements of a resolution pass the guard](statements-and-the-guard.md)
 - [Store layout](store-layout.md)
 - [Where the timers of a switch live](switch-timers.md)
+- [Syncs beside builds, checkpoints and collections](syncs-beside-background-work.md)
 - [Cutting the round trips of lazy clones](traced-reads.md)
 - [Length-prefixed frames instead of gRPC](transport.md)
 - [Where a tree node ends](tree-boundary-rule.md)

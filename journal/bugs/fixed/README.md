@@ -473,6 +473,7 @@
 - [`reset` was refused until a sync had pushed the unwanted commit](reset-after-accepted-claim.md)
 - [`reset --hard HEAD~1` did not undo a merge](reset-through-merge-commit.md)
 - [A resolution addressed a row that was separated because of it](resolution-addresses-its-own-separation.md)
+- [A plain conflict with a late commit made a clone download an older version](resolution-downloads-older-version.md)
 - [A choice undid key updates, inserts and deletes that no conflict had named](resolution-undoes-unnamed-writes.md)
 - [`resolve` decided conflicts that another conflict had hidden](resolve-decides-hidden-conflicts.md)
 - [`resolve` decided conflicts that it had not listed](resolve-decides-unlisted-conflicts.md)

@@ -30,7 +30,7 @@ impl<'a> CommitSeries<'a> {
     pub fn add_commit(
         &mut self,
         edited: Snapshot,
-        (mut reads, parts): (ReadLog, DividedEdits),
+        (mut reads, mut parts): (ReadLog, DividedEdits),
         content: CommitContent,
     ) -> Result<Vec<Commit>> {
         // As in a clone, operations whose net change is empty make no commit.
@@ -38,6 +38,7 @@ impl<'a> CommitSeries<'a> {
         if edited.has_equal_tables(self.history.get_nodes(), &start)? {
             return Ok(Vec::new());
         }
+        parts.omit_undone_updates(self.history.get_nodes(), &start, &edited)?;
         let content = CommitContent {
             parents: [Parent::Entry(self.branch.tip)].into_iter().chain(self.last_commit).collect(),
             schema_version: self.branch.get_version(),

@@ -30,8 +30,8 @@ None.
 
 ## Cost
 
-A divided claim is also lost to an unseen insert of a key that it has inserted and deleted again. A divided script retracts nothing, so a cell that it changes before the delete and
-changes back afterward has two writes, which can conflict with another clone's write. Each statement of a script with several copies the map of its tables' roots.
+A divided claim is also lost to an unseen insert of a key that it has inserted and deleted again. A divided script retracted nothing, so a cell that it changed before the delete and
+changed back afterward had two writes, which was [a bug](undone-write-of-script-wins.md). Each statement of a script with several copies the map of its tables' roots.
 An overlapping transaction rebases twice more for each part. No format changes. Not timed.
 
 ## Tests

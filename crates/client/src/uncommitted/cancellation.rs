@@ -9,6 +9,7 @@ use anabranch_history::{
     CommitKind, History, RowDelta, RowWrite, TableWrites, WriteTarget,
 };
 use anabranch_mirror::MissingHistory;
+use anabranch_sql::RowSource;
 use anabranch_table::{ColumnId, RowChange, RowId, SchemaVersion, Snapshot};
 use itertools::{Itertools, izip};
 
@@ -114,12 +115,14 @@ fn list_undone_changes(
     let (history, nodes) = (workspace.get_history(), workspace.stores.get_nodes());
     let committed = history.get_head(workspace.get_head())?;
     let clean = history.get_head(workspace.get_clean_branch())?;
+    let operations = &workspace.get_working_set().reads.operations;
     let mut undone = Vec::new();
     for table in committed.list_changed_tables(nodes, &clean)? {
         for change in previous.diff_table(nodes, table, edited) {
             let RowChange { key, before, after } = change?;
             let original = committed.get_row(nodes, table.id, &key)?;
-            let change = match (original, clean.get_row(nodes, table.id, &key)?, after) {
+            let row = RowId { table: table.id, key };
+            let change = match (original, clean.get_row(nodes, table.id, &row.key)?, after) {
                 (None, Some(_), None) => UndoneChange::Insert,
                 (Some(original), None, Some(after)) if before.is_none() && original == after => {
                     UndoneChange::Delete
@@ -131,7 +134,10 @@ fn list_undone_changes(
                         })
                         .map(|(column, ..)| column.id)
                         .collect_vec();
-                    if columns.is_empty() {
+                    // The cells of another row under the same key undo nothing.
+                    if columns.is_empty()
+                        || operations.find_source(nodes, &row)? != RowSource::Key(row.key.clone())
+                    {
                         continue;
                     }
                     UndoneChange::Update(columns)
@@ -141,7 +147,7 @@ fn list_undone_changes(
             if undone.len() == BULK_ROW_COUNT {
                 return Ok(Vec::new());
             }
-            undone.push((RowId { table: table.id, key }, change));
+            undone.push((row, change));
         }
     }
     Ok(undone)

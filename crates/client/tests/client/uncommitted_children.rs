@@ -110,16 +110,87 @@ fn children_of_a_claim_return() {
     assert_children_return(|clone| _ = clone.claim(&format!("{INSERT}; {DELETE}")).unwrap());
 }
 
+fn run_on_remote(clone: &TestClone, sql: &str) {
+    let options = ScriptOptions {
+        commit_message: Some("edits"),
+        is_on_remote: true,
+        ..ScriptOptions::default()
+    };
+    clone.run_script(sql, options).unwrap();
+}
+
 #[test]
 fn children_of_a_script_on_the_remote_return() {
-    assert_children_return(|clone| {
-        let options = ScriptOptions {
-            commit_message: Some("edits"),
-            is_on_remote: true,
-            ..ScriptOptions::default()
-        };
-        clone.run_script(&format!("{INSERT}; {DELETE}"), options).unwrap();
-    });
+    assert_children_return(|clone| run_on_remote(clone, &format!("{INSERT}; {DELETE}")));
+}
+
+#[test]
+fn update_that_a_divided_script_undoes_meets_no_concurrent_write() {
+    const SCHEMA: &str = "
+        CREATE TABLE users (id INTEGER PRIMARY KEY, code TEXT UNIQUE, low INTEGER MERGE MAX, high INTEGER, CHECK (low <= high));
+        CREATE TABLE badges (id INTEGER PRIMARY KEY, code TEXT REFERENCES users (code) ON UPDATE CASCADE);
+        CREATE TABLE tokens (id INTEGER PRIMARY KEY, owner INTEGER REFERENCES users ON DELETE CASCADE)";
+    const ROWS: &str = "INSERT INTO users VALUES (1, 'a', 5, 8), (2, 'b', 5, 8), (3, 'c', 5, 8); INSERT INTO badges VALUES (1, 'b')";
+    let update = |cells: &str| format!("UPDATE users SET {cells} WHERE id = 2");
+    let second_division = "INSERT INTO tokens VALUES (9, 3); DELETE FROM users WHERE id = 3";
+    for (edit, undo, concurrent, expected) in [
+        (update("low = 7"), update("low = 5"), "low = 2", "b|2|8|b"),
+        (update("low = 7, high = 9"), update("high = 8"), "high = 20", "b|7|20|b"),
+        // Without the undone write, the first part violates the CHECK or the UNIQUE constraint.
+        (update("low = 1, high = 2"), update("low = 5, high = 6"), "low = 3", "b|3|6|b"),
+        (
+            update("code = 'x'") + "; UPDATE users SET code = 'b' WHERE id = 1",
+            format!("UPDATE users SET low = 6 WHERE id = 3; {}", update("code = 'b'")),
+            "high = 9",
+            "b|5|9|b",
+        ),
+        (update("code = 'x'"), update("code = 'b'"), "code = 'y'", "y|5|8|y"),
+        (
+            update("low = 7"),
+            format!("{}; {second_division}; {}", update("low = 8"), update("low = 5")),
+            "low = 2",
+            "b|2|8|b",
+        ),
+        // The cascade to the badge is not undone, so its cause remains a write.
+        (
+            update("code = 'x', low = 7"),
+            format!("UPDATE badges SET code = 'c'; {}", update("code = 'b', low = 5")),
+            "low = 2",
+            "b|2|8|c",
+        ),
+    ] {
+        let remote = Remote::start(&[SCHEMA], ROWS);
+        let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+        second.commit_sql(&update(concurrent));
+        let sql = format!("{edit}; INSERT INTO tokens VALUES (8, 1); {DELETE}; {undo}");
+        run_on_remote(&first, &sql);
+        second.sync();
+        let query =
+            "SELECT users.code, low, high, badges.code FROM users, badges WHERE users.id = 2";
+        assert_eq!(remote.create_clone("fresh").query(query), expected, "{sql}");
+    }
+}
+
+#[test]
+fn row_under_a_reused_key_undoes_no_update_of_the_deleted_row() {
+    const SCHEMA: &str = "
+        CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT, credit INTEGER MERGE SUM);
+        CREATE TABLE tokens (id INTEGER PRIMARY KEY, owner INTEGER REFERENCES users ON DELETE CASCADE)";
+    let edits =
+        format!("UPDATE users SET credit = credit + 7; INSERT INTO tokens VALUES (8, 1); {DELETE}");
+    let insert = "INSERT INTO users VALUES (1, 'bob', 0)";
+    let corrected_insert =
+        "INSERT INTO users VALUES (1, 'bob', 3)\na edit UPDATE users SET credit = 0";
+    for edits in [
+        format!("a edit {edits}; {insert}"),
+        format!("a edit {edits}\na edit {insert}"),
+        format!("a edit {edits}; {corrected_insert}"),
+    ] {
+        let script = format!(
+            "{edits}\na commit\na sync\nb commit {RENAME}\nb choose ours\nfresh SELECT * FROM users, tokens => 1|kept|7|8|1"
+        );
+        run_scenario(SCHEMA, "INSERT INTO users VALUES (1, 'ann', 0)", &script);
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ In each, an agent that follows the manual misses an outcome and repeats its writ
 |---|---|
 | `python_close_keeps_outcome_from_next_connection` | [Fixed](../bugs/fixed/closed-python-connection-keeps-outcome.md) |
 | `abandoned_waiting_write_loses_outcome`, `python_interrupt_before_request_loses_outcome`, `abandoned_pipeline_loses_outcome`, `sync_overtakes_killed_command` | [Fixed](../bugs/fixed/sync-overtakes-abandoned-write.md) |
-| `unread_result_of_serve_loses_outcome` | [Fixed later](../bugs/fixed/unread-result-of-serve.md) |
+| `unread_result_of_serve_loses_outcome` | [Open](../bugs/open/unread-result-of-serve.md) |
 
 The manual also told an agent to ignore the output of a killed command, although a printed outcome counts as delivered. It is corrected.
 

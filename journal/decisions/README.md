@@ -130,7 +130,6 @@
 - [Uncommitted changes](uncommitted-changes.md)
 - [Joins on columns without an index](unindexed-join.md)
 - [A sync without the clone's lock](unlocked-sync.md)
-- [Evidence that a client of `serve` has not read its result](unread-results.md)
 - [Upgrading a clone that is behind](upgrading-a-clone.md)
 - [The PostgreSQL endpoint](wire-endpoint.md)
 
@@ -152,4 +151,5 @@
 ## Superseded
 
 - [Connections of one-shot processes](connection-pool.md)
+- [Evidence that a client of `serve` has not read its result](unread-results.md)
 - [Waiting for a mirror](waiting-for-a-mirror.md)

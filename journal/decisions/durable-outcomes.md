@@ -67,5 +67,5 @@ These are counts from the simulated disk. Nothing was timed.
 - Commands have no identity, and neither have connections of one name after their process has died. The first sync receives all of
   their outcomes. The IDs and commit messages tell them apart.
 - A pool that syncs on another connection than the one with the error receives nothing.
-- `serve` cannot tell that a client is gone while its host is silent, and it notices an unread result [only by a reset](unread-results.md).
+- `serve` cannot tell that a client is gone while its host is silent, or that it [has not read a result](../bugs/open/unread-result-of-serve.md).
 - The leader's resolution of a push whose reply was lost goes to the next sync that has a reader, because commits belong to the clone.

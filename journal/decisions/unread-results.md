@@ -1,5 +1,7 @@
 # Evidence that a client of `serve` has not read its result
 
+**Superseded.** This design was built in `00951e97` and reverted, because [a reset does not prove that a result is unread](../bugs/fixed/reset-repeated-read-result.md). [The bug](../bugs/open/unread-result-of-serve.md) is open again.
+
 ## Problem
 
 [An outcome is kept until its requester has it](durable-outcomes.md), but the protocol has no acknowledgement. A missing report makes an agent repeat a write. A repeated report
@@ -24,6 +26,7 @@ Only the kept ones were built.
 
 The reset had been rejected because the record would have to stay in the state while the client is idle. It need not, because a view of the stores survives garbage collection.
 
-## What remains
+## Why it failed
 
-[A proxy or a driver that has consumed the result](../bugs/open/unread-result-of-serve.md) leaves no evidence.
+The window of 10 s was meant to exclude proxies, on the guess that they reset only idle connections. A proxy can reset one at any time, and so can a client with `SO_LINGER` 0.
+A proxy or a driver that has consumed the result also leaves no evidence.

@@ -66,9 +66,7 @@ pub use merging::{
     ResolveReport, Side, WriteListing,
 };
 pub use options::{ClientFactory, GarbageCollector, Options};
-pub use outcomes::{
-    CallGuard, ClaimLoss, OutcomeId, Receipt, Reservation, RevocableReceipt, SettledClaim,
-};
+pub use outcomes::{CallGuard, ClaimLoss, OutcomeId, Receipt, Reservation, SettledClaim};
 pub use remote::DEFAULT_REMOTE;
 pub use repository::Repository;
 pub use requests::SettledScript;

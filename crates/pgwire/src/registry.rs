@@ -8,15 +8,11 @@ use std::time::{Duration, Instant};
 
 use anabranch_sql::{InterruptHandle, SqlError};
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Connections that have not authenticated are counted apart, so that a full server still accepts
 /// cancel requests and explains its refusals.
 const MAX_HANDSHAKE_COUNT: usize = 128;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a new session waits for a reset one, which needs the clone's lock, to return its outcomes.
-const RESET_SESSION_TIMEOUT: Duration = Duration::from_secs(30);
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(crate) struct Registry {
     peers: Mutex<HashMap<i32, Arc<Peer>>>,
@@ -32,8 +28,6 @@ pub(crate) struct Peer {
     activity: Mutex<Activity>,
     /// Whether a cancel request has arrived since the session's current request began.
     is_cancelled: AtomicBool,
-    /// The session's user, while its client may not have read an outcome.
-    unread_outcome_owner: Mutex<Option<String>>,
 }
 
 enum Activity {
@@ -74,7 +68,6 @@ impl Registry {
             socket: socket.try_clone().ok()?,
             activity: Mutex::new(Activity::Handshake { deadline }),
             is_cancelled: AtomicBool::new(false),
-            unread_outcome_owner: Mutex::default(),
         });
         peers.insert(process_id, Arc::clone(&peer));
         Some(Registration { registry: self, peer })
@@ -88,21 +81,6 @@ impl Registry {
         }
         peer.end_statement();
         Ok(())
-    }
-
-    /// Waits until the sessions of `user` whose sockets are reset have returned their unread outcomes.
-    pub fn wait_for_reset_sessions(&self, user: &str) {
-        let is_pending = |peer: &Arc<Peer>| {
-            peer.unread_outcome_owner.lock().as_deref() == Some(user)
-                && peer.wait_for_reset(Duration::ZERO)
-        };
-        let mut peers = Vec::from_iter(self.peers.lock().values().cloned());
-        let deadline = Instant::now() + RESET_SESSION_TIMEOUT;
-        peers.retain(is_pending);
-        while !peers.is_empty() && Instant::now() < deadline {
-            std::thread::sleep(POLL_INTERVAL);
-            peers.retain(is_pending);
-        }
     }
 
     pub fn cancel_statement(&self, process_id: i32, secret_key: i32) {
@@ -163,19 +141,6 @@ impl Peer {
 
     pub fn end_statement(&self) {
         *self.activity.lock() = Activity::Idle;
-    }
-
-    pub fn set_unread_outcome_owner(&self, user: Option<&str>) {
-        *self.unread_outcome_owner.lock() = user.map(str::to_owned);
-    }
-
-    /// Waits up to `timeout` for the client to close its socket, and returns whether that was a reset. An
-    /// orderly close ends only one direction, which is no hangup.
-    pub fn wait_for_reset(&self, timeout: Duration) -> bool {
-        let mut descriptors = [PollFd::new(&self.socket, PollFlags::RDHUP)];
-        let timeout = Timespec::try_from(timeout).unwrap_or_default();
-        poll(&mut descriptors, Some(&timeout)).is_ok()
-            && descriptors[0].revents().contains(PollFlags::HUP)
     }
 
     fn is_in_handshake(&self) -> bool {

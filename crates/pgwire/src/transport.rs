@@ -43,8 +43,6 @@ pub(crate) struct Transport {
     pub context: DecodeContext,
     read_buffer: Box<[u8]>,
     input: BytesMut,
-    /// The number of bytes that have been read from the client.
-    pub received_byte_count: u64,
     peeked: VecDeque<PgWireFrontendMessage>,
     output: Vec<u8>,
 }
@@ -57,7 +55,6 @@ impl Transport {
             context: DecodeContext::new(ProtocolVersion::PROTOCOL3_0),
             read_buffer: vec![0; BUFFER_BYTES].into(),
             input: BytesMut::new(),
-            received_byte_count: 0,
             peeked: VecDeque::new(),
             output: Vec::new(),
         }
@@ -117,10 +114,7 @@ impl Transport {
         };
         match result {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-            Ok(length) => {
-                self.input.extend_from_slice(&buffer[..length]);
-                self.received_byte_count += length as u64;
-            }
+            Ok(length) => self.input.extend_from_slice(&buffer[..length]),
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
             Err(error) => return Err(error),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::receipts::ReceiptTable;
 use super::requester::try_lock_outcome;
-use super::{Outcome, OutcomeId, ReportScope, Reservation, Ticket};
+use super::{Outcome, ReportScope, Reservation, Ticket};
 use crate::storage::{CloneStorage, Update, Workspace, is_data_loss};
 use crate::{Error, Result, WriteListing};
 
@@ -52,12 +52,6 @@ impl Workspace {
 
     pub(super) fn list_settled_tickets(&self) -> Result<impl Iterator<Item = Ticket> + use<>> {
         Ok(self.read_ledger()?.0.into_iter().map(|entry| entry.ticket))
-    }
-
-    /// Returns the records whose IDs are among `ids`.
-    pub(super) fn find_records(&self, ids: &[OutcomeId]) -> Result<Vec<(Ticket, Outcome)>> {
-        let entries = self.read_ledger()?.0.into_iter().filter(|it| ids.contains(&it.ticket.id));
-        entries.map(|it| Ok((it.ticket, self.stores.get_nodes().get_object(&it.object)?))).collect()
     }
 
     fn set_ledger(&mut self, ledger: &Ledger) -> Result<()> {

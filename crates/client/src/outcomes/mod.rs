@@ -20,7 +20,7 @@ use anabranch_protocol::ScriptOutcome;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::handover::wait_for_earlier_sessions;
-pub use self::receipts::{Receipt, RevocableReceipt};
+pub use self::receipts::Receipt;
 pub(crate) use self::report::deliver_report;
 pub use self::requester::Reservation;
 pub(crate) use self::requester::{Requester, Ticket};

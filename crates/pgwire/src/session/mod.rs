@@ -7,7 +7,6 @@
 mod commit_settings;
 mod cursors;
 mod extended;
-mod sent_outcomes;
 mod suspended;
 
 use std::collections::HashMap;
@@ -28,7 +27,6 @@ use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use self::commit_settings::{CommitDefaults, set_connection_setting};
 use self::cursors::Cursor;
 use self::extended::{Portal, PreparedStatement, get_plain_query};
-use self::sent_outcomes::SentOutcomes;
 use self::suspended::{SuspendedResult, create_spool};
 use crate::catalog::{Identity, register_catalog};
 use crate::command::{Command, CursorCommand, parse_commands};
@@ -43,8 +41,6 @@ use crate::transport::Transport;
 const LOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long after a write a client may take to send `Sync`, before other writers proceed.
 const PROVISIONAL_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-/// A socket has no timeout of zero.
-const MIN_READ_TIMEOUT: Duration = Duration::from_millis(1);
 
 const HEALTH_CHECK: &str = "SELECT 1";
 
@@ -57,7 +53,6 @@ pub(crate) struct Session<'a> {
     repository: Repository,
     /// The outcomes in the responses that the client has not been sent yet.
     receipts: Vec<Receipt>,
-    sent_outcomes: SentOutcomes<'a>,
     /// Set while an implicit transaction that ends as a claim awaits or holds the clone's lock.
     claim_call: Option<CallGuard>,
     portals: HashMap<String, Portal>,
@@ -98,9 +93,7 @@ impl<'a> Session<'a> {
         let peer = &registration.peer;
         let user = parameters.get("user").cloned().unwrap_or_default();
         let database = parameters.get("database").unwrap_or(&user).clone();
-        registration.registry.wait_for_reset_sessions(&user);
         let repository = repository.create_session(&user)?;
-        let sent_outcomes = SentOutcomes::new(peer, user.clone());
         let identity = Identity { user, database, process_id: peer.process_id };
         let (mut connection, mut settings) = (repository.connect_sql()?, Settings::default());
         register_catalog(&mut connection, &identity);
@@ -130,7 +123,6 @@ impl<'a> Session<'a> {
             },
             repository,
             receipts: Vec::new(),
-            sent_outcomes,
             claim_call: None,
             portals: HashMap::new(),
             cursors: HashMap::new(),
@@ -146,26 +138,11 @@ impl<'a> Session<'a> {
 
     /// Serves the client until it leaves. An open transaction is then rolled back.
     pub fn run(mut self) -> Result<()> {
-        let result = self.serve_requests();
-        self.into_sent_outcomes().revoke_if_unread();
-        result
-    }
-
-    /// Ends the session, and so releases its locks.
-    fn into_sent_outcomes(self) -> SentOutcomes<'a> {
-        self.sent_outcomes
-    }
-
-    fn serve_requests(&mut self) -> Result<()> {
         self.finish_request()?;
         let mut is_ready = true;
         loop {
             self.wait_for_request()?;
             let request = self.transport.receive()?;
-            // A client sends these without having read the responses before them.
-            if !matches!(request, Request::Terminate(_) | Request::Sync(_) | Request::Flush(_)) {
-                self.sent_outcomes.record_request(self.transport.received_byte_count);
-            }
             if std::mem::take(&mut is_ready) {
                 self.registration.peer.begin_request();
             }
@@ -195,21 +172,11 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Must precede each wait for a message. It releases a provisional lock and the sent outcomes when their time has passed.
+    /// Must precede each wait for a message. It releases a provisional lock whose time has passed.
     fn wait_for_request(&mut self) -> Result<()> {
-        self.wait_with_provisional_lock()?;
-        let Some(deadline) = self.sent_outcomes.deadline else { return Ok(()) };
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        if self.transport.peek_within(timeout.max(MIN_READ_TIMEOUT))?.is_none() {
-            self.sent_outcomes.discard_receipts();
-        }
-        Ok(())
-    }
-
-    fn wait_with_provisional_lock(&mut self) -> Result<()> {
         let Some(deadline) = self.lock_deadline else { return Ok(()) };
         let timeout = deadline.saturating_duration_since(Instant::now());
-        let keeps_lock = match self.transport.peek_within(timeout.max(MIN_READ_TIMEOUT))? {
+        let keeps_lock = match self.transport.peek_within(timeout.max(Duration::from_millis(1)))? {
             Some(Request::Sync(_)) => true,
             request => request.is_some() && !timeout.is_zero(),
         };
@@ -258,17 +225,12 @@ impl<'a> Session<'a> {
     /// waiting stay for its next connection, because a write to its socket can still succeed.
     fn flush_responses(&mut self) -> Result<()> {
         let is_abandoned = !self.receipts.is_empty() && self.transport.is_closing();
-        if !self.receipts.is_empty() {
-            self.sent_outcomes.announce_outcomes();
-        }
         self.transport.flush()?;
         if is_abandoned {
             // The next connection would not wait for the later writes of a pipeline, so they must not run.
             return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
         }
-        for receipt in self.receipts.drain(..) {
-            self.sent_outcomes.add_receipt(receipt, self.transport.received_byte_count);
-        }
+        self.receipts.drain(..).for_each(Receipt::confirm);
         Ok(())
     }
 

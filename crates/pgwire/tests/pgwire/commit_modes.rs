@@ -1,7 +1,5 @@
 //! The setting `commit_mode`, on clones of a remote.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -199,51 +197,4 @@ async fn commit_function_syncs_in_every_mode_but_manual() {
             .await;
     }
     block_in_place(|| drop(cluster));
-}
-
-/// Returns the socket of an authenticated connection with `commit_mode = mode`.
-async fn open_socket(server: &TestServer, mode: &str) -> TcpStream {
-    let socket = TcpStream::connect(server.address).unwrap();
-    socket.set_nonblocking(true).unwrap();
-    let stream = tokio::net::TcpStream::from_std(socket.try_clone().unwrap()).unwrap();
-    let mut config = server.create_config();
-    config.options(format!("-c commit_mode={mode}"));
-    drop(config.connect_raw(stream, tokio_postgres::NoTls).await.unwrap());
-    socket.set_nonblocking(false).unwrap();
-    socket
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn result_is_reported_again_only_if_its_client_closes_without_reading_it() {
-    const READY_FOR_QUERY: &[u8] = b"Z\0\0\0\x05I";
-    for (mode, field) in [("remote", "settled_scripts"), ("claim", "settled_claims")] {
-        for (is_read, is_terminated) in [(false, false), (false, true), (true, false), (true, true)]
-        {
-            let cluster = start_remote();
-            let server = serve_new_clone(&cluster);
-            let mut socket = open_socket(&server, mode).await;
-            let sql = TAKE_ISSUE.replace("$1", "'ada'") + "\0";
-            let length = (sql.len() as u32 + 4).to_be_bytes();
-            socket.write_all(&[b"Q", &length[..], sql.as_bytes()].concat()).unwrap();
-            let mut response = [0; 1024];
-            let length = socket.peek(&mut response).unwrap();
-            assert!(response[..length].ends_with(READY_FOR_QUERY));
-            if is_read {
-                socket.read_exact(&mut response[..length]).unwrap();
-            }
-            if is_terminated {
-                socket.write_all(b"X\0\0\0\x04").unwrap();
-            }
-            drop(socket);
-            let ada = server.connect().await;
-            for is_expected in [!is_read, false] {
-                let report = query_text(&ada, "SELECT anabranch_sync()").await;
-                let report: serde_json::Value = serde_json::from_str(&report).unwrap();
-                let expected =
-                    serde_json::json!(is_expected.then_some([serde_json::json!({"id": 1})]));
-                assert_eq!(report[field][0]["rows"], expected, "{mode} {is_read} {is_terminated}");
-            }
-            block_in_place(|| drop(cluster));
-        }
-    }
 }

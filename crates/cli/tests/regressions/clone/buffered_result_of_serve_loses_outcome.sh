@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A client of `serve` is killed after its driver has taken the result of a script from the socket, and before the program has it.
 # A proxy that loses the reply has the same effect. The sync of the client's next connection reports the script.
-# Cause: the socket closes without unread data, so `serve` takes the result as delivered. CONTROL=1 reads the result.
+# Cause: `serve` writes the receipt when its write to the socket succeeds. CONTROL=1 reads the result.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import psycopg" 2>/dev/null || { echo "requires psycopg; set PYTHON"; exit 77; }
 export ANABRANCH_DAEMON=off

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The connection of a client of `serve` ends after the server has sent the result of a script, and before the client has read it, as after
 # a kill or a lost reply. The sync of the client's next connection reports the script.
-# CONTROL=1 reads the result.
+# Cause: `serve` writes the receipt when its write to the socket succeeds. CONTROL=1 reads the result.
 . "$(dirname "$0")/../common.sh"
 "${PYTHON:-python3}" -c "import psycopg" 2>/dev/null || { echo "requires psycopg; set PYTHON"; exit 77; }
 export ANABRANCH_DAEMON=off

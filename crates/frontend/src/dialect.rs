@@ -11,24 +11,36 @@ use crate::{
 };
 
 const TRANSLATION_MARKER: &str = "/* dialect 2 */ ";
+const SPELLING_MARKER: &str = "/* dialect 3 */ ";
 
 /// The cast targets that an untranslated text replaces by the name of their column type.
 pub(crate) const TRANSLATED_CASTS: [&str; 4] =
     [CHARACTER_CAST, FLOAT4_CAST, JSONB_CAST, LOCAL_TIME_CAST];
 
-/// Returns `text`, a view, constraint or default, in the stored form that has a statement's meaning.
+/// Returns `text`, a view, constraint or default, in the stored form of dialect 2.
 pub fn mark_translated(text: &str) -> String {
     format!("{TRANSLATION_MARKER}{}", strip_marker(text))
 }
 
+/// Returns `text` in the stored form of dialect 3, which has a statement's meaning.
+pub fn mark_spelled(text: &str) -> String {
+    format!("{SPELLING_MARKER}{}", strip_marker(text))
+}
+
 /// Returns the stored `text` as its author wrote it.
 pub fn strip_marker(text: &str) -> &str {
-    text.strip_prefix(TRANSLATION_MARKER).unwrap_or(text)
+    text.strip_prefix(TRANSLATION_MARKER).or(text.strip_prefix(SPELLING_MARKER)).unwrap_or(text)
 }
 
 /// Returns the role in which the stored `text` is resolved.
 pub fn get_stored_role(text: &str) -> TextRole {
-    if text.starts_with(TRANSLATION_MARKER) { TextRole::Definition } else { TextRole::Untranslated }
+    if text.starts_with(SPELLING_MARKER) {
+        TextRole::SpelledDefinition
+    } else if text.starts_with(TRANSLATION_MARKER) {
+        TextRole::Definition
+    } else {
+        TextRole::Untranslated
+    }
 }
 
 /// Returns whether SQLite computes the same rows for two resolutions of one text.

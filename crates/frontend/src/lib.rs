@@ -31,7 +31,7 @@ mod text;
 mod tree;
 mod typing;
 
-pub use dialect::{get_stored_role, has_equal_rows, mark_translated, strip_marker};
+pub use dialect::{get_stored_role, has_equal_rows, mark_spelled, mark_translated, strip_marker};
 pub use error::StatementError;
 pub use operators::{
     CompoundOperator, ConflictPolicy, DmlVerb, Frame, FrameBound, FrameUnit, JoinKind, Operator,

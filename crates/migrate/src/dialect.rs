@@ -1,7 +1,8 @@
 //! The dialect of a migration, which its first statement can name.
 //!
 //! In dialect 3 a text means what it means in a statement. In dialect 2, an INSERT, UPDATE or DELETE keeps
-//! SQLite's value of `->>` in some positions. Dialect 1 is that of releases up to 0.2.0, which left JSON
+//! SQLite's value of `->>` in some positions, and any text keeps the time of a date beside text.
+//! Dialect 1 is that of releases up to 0.2.0, which left JSON
 //! values and PostgreSQL's operators to SQLite. It is also that of a stored file that names none. A new
 //! file gets the lowest dialect that gives it the current meaning, and none if its meaning depends on
 //! none, so that other files keep their chain hashes.

@@ -25,6 +25,7 @@ A conversion only at the assignment was rejected on paper, because it cannot rea
 ## Cost
 
 A query for such an expression returns the date without a time too. Views, constraints and migrations of earlier dialects keep their results.
+New views kept the time too, which was [fixed later](date-beside-text-in-view.md).
 
 ## Tests
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anabranch_frontend::{
     Action, Catalog, Query, Resolved, StatementError, TextRole, get_stored_role, has_equal_rows,
-    mark_translated, resolve_constant, resolve_new_check, resolve_query, resolve_statement,
-    resolve_stored_check,
+    mark_spelled, mark_translated, resolve_constant, resolve_new_check, resolve_query,
+    resolve_statement, resolve_stored_check,
 };
 use anabranch_table::{Schema, TableSchema, View};
 
@@ -27,26 +27,31 @@ impl Compiler {
     /// Returns the role in which the views, constraints and defaults are resolved.
     pub(super) fn get_definition_role(&self) -> TextRole {
         match self.dialect {
-            Some(Dialect::Translated | Dialect::Spelled) => TextRole::Definition,
+            Some(Dialect::Spelled) => TextRole::SpelledDefinition,
+            Some(Dialect::Translated) => TextRole::Definition,
             None | Some(Dialect::Untranslated) => TextRole::Untranslated,
         }
     }
 
-    /// Returns whether the file is new and names no dialect, so that its meaning must depend on none.
-    fn must_suit_all_dialects(&self) -> bool {
-        self.rules.is_new && self.dialect.is_none()
+    /// Returns whether the file is new and names no dialect or dialect 2, so that it must mean what it
+    /// would in dialect 3.
+    fn must_have_current_meaning(&self) -> bool {
+        self.rules.is_new && matches!(self.dialect, None | Some(Dialect::Translated))
     }
 
     /// Records the dialect in the texts that `ddl` stores.
     pub(super) fn mark_definitions(&self, ddl: &mut Ddl) {
-        if self.get_definition_role() == TextRole::Definition {
-            list_stored_texts(ddl).into_iter().for_each(|text| *text = mark_translated(text));
-        }
+        let mark_text = match self.dialect {
+            Some(Dialect::Spelled) => mark_spelled,
+            Some(Dialect::Translated) => mark_translated,
+            None | Some(Dialect::Untranslated) => return,
+        };
+        list_stored_texts(ddl).into_iter().for_each(|text| *text = mark_text(text));
     }
 
     /// Fails if the data statement `sql` needs a dialect that the file does not name.
     pub(super) fn check_statement_dialect(&self, catalog: Catalog<'_>, sql: &str) -> Result<()> {
-        if !self.rules.is_new || !matches!(self.dialect, None | Some(Dialect::Translated)) {
+        if !self.must_have_current_meaning() {
             return Ok(());
         }
         let schema = self.translate_created_views();
@@ -72,8 +77,8 @@ impl Compiler {
             Some(table) => resolve_new_check(table, text),
             None => resolve_constant(text),
         };
-        match self.must_suit_all_dialects() {
-            true => require_equal_rows(resolve(&mark_translated(text)), resolve(text)),
+        match self.must_have_current_meaning() {
+            true => require_equal_rows(resolve(&mark_spelled(text)), resolve(text)),
             false => resolve(text).map(drop).map_err(Into::into),
         }
     }
@@ -89,7 +94,7 @@ impl Compiler {
             previous.tables.iter().all(|it| self.schema.tables.get(it.0) == Some(it.1));
         for view in &self.schema.views {
             let is_created = self.created_views.contains(&view.name);
-            if is_created && self.dialect.is_some() || !is_created && has_old_tables {
+            if is_created && !self.must_have_current_meaning() || !is_created && has_old_tables {
                 continue;
             }
             match check_view(&self.schema, view, is_created) {
@@ -123,11 +128,11 @@ impl Compiler {
         Ok(())
     }
 
-    /// Returns the working schema with the views of this migration in dialect 2, if it has any.
+    /// Returns the working schema with the views of this migration in dialect 3, if it has any.
     fn translate_created_views(&self) -> Option<Schema> {
         let mut schema = (!self.created_views.is_empty()).then(|| self.schema.clone())?;
         for view in schema.views.iter_mut().filter(|it| self.created_views.contains(&it.name)) {
-            view.query = mark_translated(&view.query);
+            view.query = mark_spelled(&view.query);
         }
         Some(schema)
     }
@@ -145,14 +150,16 @@ fn require_equal_rows(
     }
 }
 
-/// Fails if the rows or the column types of `view` depend on a dialect that it does not record.
+/// Fails if the rows or the column types of `view` depend on a dialect that it does not record. A stored
+/// view that records one keeps it.
 fn check_view(schema: &Schema, view: &View, is_new_text: bool) -> Result<()> {
-    if get_stored_role(&view.query) == TextRole::Definition {
+    let stored_role = get_stored_role(&view.query);
+    if !is_new_text && stored_role != TextRole::Untranslated {
         return Ok(());
     }
     let resolve =
         |role| resolve_query(&Catalog { role, is_new_text, ..Catalog::new(schema) }, &view.query);
-    match (resolve(TextRole::Definition), resolve(TextRole::Untranslated)) {
+    match (resolve(TextRole::SpelledDefinition), resolve(stored_role)) {
         // Its validation reports that.
         (Err(_), Err(_)) => Ok(()),
         (Ok(left), Ok(right)) if left.list_columns() == right.list_columns() => {
@@ -164,8 +171,9 @@ fn check_view(schema: &Schema, view: &View, is_new_text: bool) -> Result<()> {
 
 /// Returns whether the constraint `text` of `table` depends on a dialect that it does not record.
 fn is_ambiguous(table: &Arc<TableSchema>, text: &str) -> bool {
-    let translated = resolve_stored_check(table, &mark_translated(text));
-    require_equal_rows(translated, resolve_stored_check(table, text)).is_err()
+    let resolve = |text: &str| resolve_stored_check(table, text);
+    get_stored_role(text) == TextRole::Untranslated
+        && require_equal_rows(resolve(&mark_spelled(text)), resolve(text)).is_err()
 }
 
 /// Returns the view, the constraints and the defaults in `ddl`.

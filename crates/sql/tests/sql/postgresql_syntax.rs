@@ -338,6 +338,51 @@ fn extracted_text_is_stored_unless_the_migration_was_applied_in_an_earlier_diale
 }
 
 #[test]
+fn date_beside_text_has_a_time_only_in_definitions_that_were_applied_in_dialect_2() {
+    const DAY: &str = "coalesce(at::date, t)";
+    for (text, statement, current, earlier) in [
+        (
+            format!("CREATE VIEW v AS SELECT id, {DAY} AS day FROM d"),
+            "SELECT day FROM v WHERE id = 1",
+            "2026-03-01",
+            "2026-03-01T00:00:00.000000Z",
+        ),
+        (
+            "CREATE VIEW v AS SELECT at::date AS day FROM d UNION SELECT 'none'".to_owned(),
+            "SELECT max(length(day)) FROM v",
+            "10",
+            "27",
+        ),
+        (
+            format!(
+                "CREATE TABLE e (id INTEGER PRIMARY KEY, at TIMESTAMP, t TEXT, CHECK (length({DAY}) = id))"
+            ),
+            "INSERT OR IGNORE INTO e VALUES (10, '2026-03-01', NULL), (27, '2026-03-01', NULL) RETURNING id",
+            "10",
+            "27",
+        ),
+    ] {
+        let file = MigrationFile { version: SchemaVersion(2), name: String::new(), text };
+        for (is_new, expected) in [(true, current), (false, earlier)] {
+            let mut database = create_documents();
+            let snapshot = &mut database.transaction.snapshot;
+            let stored = match is_new {
+                true => {
+                    Plan::compile_in_dialect(&snapshot.schema, &file, Dialect::Translated)
+                        .unwrap()
+                        .0
+                }
+                false => file.with_dialect(Dialect::Translated),
+            };
+            let plan = Plan::compile_applied(&snapshot.schema, &stored).unwrap();
+            *snapshot =
+                plan.run(&BulkContext::new(&database.nodes), snapshot).unwrap().get_output(&plan);
+            assert_eq!(database.query(statement), expected, "{}", stored.text);
+        }
+    }
+}
+
+#[test]
 fn new_view_is_refused_where_its_extracted_value_would_miss_equal_text() {
     let schema = create_documents().transaction.snapshot.schema.clone();
     let compile_view = |query: &str| {

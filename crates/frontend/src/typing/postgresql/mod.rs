@@ -44,6 +44,8 @@ pub enum TextRole {
     /// Such a text of dialect 2. It has the meaning of a statement, but does not
     /// [spell values](Self::spells_values).
     Definition,
+    /// A view, constraint or default of dialect 3. Unlike one of dialect 2, it [spells dates](Self::spells_dates).
+    SpelledDefinition,
     /// An INSERT, UPDATE or DELETE of a migration of dialect 3.
     DataMigration,
     /// A statement of the command line or the library.
@@ -58,9 +60,13 @@ impl TextRole {
         matches!(self, Self::Statement | Self::WireStatement)
     }
 
-    /// Returns whether `->>` yields text in a stored value, a compound query, `nullif` and a cast to JSON, and
-    /// whether a date has no time in a TEXT column and as an alternative to text.
+    /// Returns whether `->>` yields text in a stored value, a compound query, `nullif` and a cast to JSON.
     pub(crate) fn spells_values(self) -> bool {
+        self.spells_dates() && self != Self::SpelledDefinition
+    }
+
+    /// Returns whether a date has no time in a TEXT column and as an alternative to text.
+    pub(crate) fn spells_dates(self) -> bool {
         !matches!(self, Self::Untranslated | Self::Definition)
     }
 

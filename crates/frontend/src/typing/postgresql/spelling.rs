@@ -1,7 +1,8 @@
 //! Gives values PostgreSQL's text in the positions at which a text of dialect 2 keeps SQLite's value.
 //!
 //! Published migrations and stored views must keep their results, so the conversions depend on
-//! [`super::TextRole::spells_values`]. A new view has no such role, and is refused instead.
+//! [`super::TextRole::spells_values`] and [`super::TextRole::spells_dates`]. A new view spells only dates, and is
+//! refused where it would have to spell another value.
 
 use anabranch_table::ColumnType;
 
@@ -80,7 +81,7 @@ pub(crate) fn convert_stored_value(
 ) -> Result<()> {
     inference.expect_type(value, column_type);
     match column_type {
-        ColumnType::Text if inference.role.spells_values() && has_only_dates(value) => {
+        ColumnType::Text if inference.role.spells_dates() && has_only_dates(value) => {
             format_stored_dates(value)?;
             require_extracted_text(inference, value)
         }
@@ -144,7 +145,7 @@ pub(in crate::typing) fn format_alternative_dates(
     let is_plain_text = |value: &&mut Expression| {
         value.value_type & (ValueType::TEXT | ValueType::TIMESTAMP) == ValueType::TEXT
     };
-    if !inference.role.spells_values() || !values.iter().any(is_plain_text) {
+    if !inference.role.spells_dates() || !values.iter().any(is_plain_text) {
         return Ok(());
     }
     let mut dates = values.iter_mut().filter(|value| value.value_type == ValueType::DATE);

@@ -28,6 +28,7 @@
 - [Testing the fixes of clients](testing-the-fixes-of-clients.md)
 - [Testing the fixes of claims, commit modes, imports and backups](testing-the-fixes-of-commit-modes.md)
 - [Testing the fixes of copies and lazy clones](testing-the-fixes-of-copies-and-lazy-clones.md)
+- [Testing the fixes of cursors, copies and claims](testing-the-fixes-of-cursors-copies-and-claims.md)
 - [Testing the fixes of inserts and types](testing-the-fixes-of-inserts-and-types.md)
 - [Testing the fixes of keys and cascades](testing-the-fixes-of-keys-and-cascades.md)
 - [Testing the fixes of lazy clones and claims](testing-the-fixes-of-lazy-clones-and-claims.md)

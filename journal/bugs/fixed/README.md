@@ -139,6 +139,7 @@
 - [A damaged clone at a retired version could neither be repaired nor migrate](damaged-clone-at-retired-version.md)
 - [Many branches of one database stopped all checkpoints](database-record-too-large.md)
 - [A date that was an alternative to text was stored with a time](date-beside-text-got-time.md)
+- [A date beside text had a time in a new view](date-beside-text-in-view.md)
 - [A date parameter with an offset became another day](date-parameter-becomes-previous-day.md)
 - [Arithmetic on `date()` used only the year](date-text-arithmetic-uses-year.md)
 - [Garbage that awaited the next write made that write fail](deferred-removal-fills-disk.md)
@@ -438,6 +439,7 @@
 - [A rehearsal filled the disk](rehearsal-fills-disk.md)
 - [A rehearsal skipped the steps of local tables](rehearsal-skips-local-steps.md)
 - [Another clone's child stays with a key that one commit deletes and inserts](reinsert-within-one-commit.md)
+- [A row under a reused key retracted an update of the deleted row](reinserted-row-retracts-update.md)
 - [One node's certificate, or an old leader hint, failed the whole call](rejected-connection-ends-failover.md)
 - [An update passed to another row behind a copy and a `REKEY`](rekeyed-copy-passes-write-to-other-row.md)
 - [A relative path selected the wrong clone](relative-path-selects-other-clone.md)
@@ -471,6 +473,7 @@
 - [The check for repeated commits refused correct logs and missed two cases](repetition-check-too-strict-and-too-lax.md)
 - [A replaced column hid that a different row had a parent's key](replaced-column-hides-reinserted-parent.md)
 - [`reset` was refused until a sync had pushed the unwanted commit](reset-after-accepted-claim.md)
+- [A reset connection of `serve` made an agent skip a lost write](reset-repeated-read-result.md)
 - [`reset --hard HEAD~1` did not undo a merge](reset-through-merge-commit.md)
 - [A resolution addressed a row that was separated because of it](resolution-addresses-its-own-separation.md)
 - [A plain conflict with a late commit made a clone download an older version](resolution-downloads-older-version.md)
@@ -653,13 +656,13 @@
 - [Undoing the move of a parent retracted an unrelated update](undone-move-retracts-later-update.md)
 - [Undoing a swap of keys changed rows that no conflict named](undone-swap-changes-other-rows.md)
 - [Undoing a swap of children undid an unrelated swap of parents](undone-swap-takes-unrelated-swap.md)
+- [A write that a script on the remote had undone beat a concurrent update](undone-write-of-script-wins.md)
 - [A build that did not fit filled every node's disk](unfinished-build-fills-node-disks.md)
 - [A script that ended inside `BEGIN` was applied](unfinished-script.md)
 - [The check of references to UNIQUE values stalled pushes and had false conflicts](unique-reference-check.md)
 - [A reference by a `UNIQUE` value passed to another copy](unique-reference-passes-to-other-copy.md)
 - [A commit did not tell which deletes a cascade had made](unmarked-cascades.md)
 - [A leader that its followers could not connect to blocked bulk pushes](unreachable-leader-blocks-bulk-push.md)
-- [A result that `serve` had sent and its client had not read was lost](unread-result-of-serve.md)
 - [An unreadable sector was not repaired](unreadable-sector.md)
 - [One migration kept a node from serving any database](unstored-switch.md)
 - [Untyped bytes and real numbers were read as other types](untyped-bytes-and-reals.md)

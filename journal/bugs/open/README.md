@@ -3,6 +3,7 @@
 - [A migration that an earlier release aborted is refused from its file](aborted-migration-of-earlier-dialect-is-refused.md)
 - [A statement holds each changed key that has a foreign key action](cascade-holds-changed-keys.md)
 - [A conflict that a much later commit has removed is reported](conflict-of-first-request.md)
+- [A copy cannot lower a `MERGE MAX` cell of an inherited insert](copy-cannot-lower-inherited-cell.md)
 - [A violation that a newer version has corrected is a conflict (open)](corrected-violation.md)
 - [A copy of a disk image replaces its original's record](disk-image-replaces-clone-record.md)
 - [A slow follower copies a bulk commit twice](follower-copies-bulk-commit-twice.md)
@@ -19,6 +20,6 @@
 - [Edits before a cascading delete can become undeliverable](stashed-edits-stay-at-retired-version.md)
 - [A store that is moved during a write loses that write](store-deleted-during-write.md)
 - [Losses that a cluster cannot detect](undetectable-losses.md)
-- [A result of `serve` is lost if it vanishes without a reset](unread-result-of-serve.md)
+- [A result that `serve` has sent and its client has not read is lost](unread-result-of-serve.md)
 - [Leads that could not be reproduced](unreproduced-leads.md)
 - [The upgrade from 0.1.0 waits for a voter that is down](upgrade-from-first-release-needs-all-voters.md)

@@ -40,5 +40,6 @@
 - [Testing the fixes of stores and background processes](testing-the-fixes-of-stores.md)
 - [Testing the fixes that testers made](testing-the-fixes-of-testers.md)
 - [Testing batches and the fixes of the leader](testing-the-fixes-of-the-leader.md)
+- [Testing the restoration of segments](testing-the-restoration-of-segments.md)
 - [The upgrade to 0.3.0 from each earlier release](upgrade-from-earlier-releases.md)
 - [Where the time of a sync goes](where-the-time-goes.md)

@@ -122,6 +122,7 @@
 - [Where the timers of a switch live](switch-timers.md)
 - [Syncs beside builds, checkpoints and collections](syncs-beside-background-work.md)
 - [Cutting the round trips of lazy clones](traced-reads.md)
+- [How a node tells a deleted segment from a collected one](tracking-segments.md)
 - [Length-prefixed frames instead of gRPC](transport.md)
 - [Where a tree node ends](tree-boundary-rule.md)
 - [Applying and writing batches of tree edits](tree-edits.md)

@@ -116,14 +116,15 @@ impl GarbageCollector {
     pub fn collect_garbage(&self, is_exhaustive: bool) -> Result<GcReport> {
         let start_time = Instant::now();
         let list_roots = || self.list_live_roots().map_err(ServerError::into_store_error);
-        // The chunks that only a lost file refers to would count as garbage.
-        let is_cancelled =
-            || self.stop_signal.is_set() || self.storage.repairer.damage.has_lost_file();
+        let is_cancelled = || self.stop_signal.is_set();
+        // The chunks that only an unreadable file refers to would count as garbage.
+        let is_aborted = || self.storage.repairer.damage.has_unreadable_file();
         let release_views = |paths: &[PathBuf]| self.storage.view.release_segments(paths);
         let is_lost = |hash: &ChunkHash| self.storage.repairer.damage.is_lost(hash);
         let options = GcOptions {
             is_lost: Some(&is_lost),
             is_cancelled: Some(&is_cancelled),
+            is_aborted: Some(&is_aborted),
             extra_roots: Some(&list_roots),
             is_exhaustive,
             writer_timeout: if is_exhaustive { EXHAUSTIVE_WRITER_TIMEOUT } else { WRITER_TIMEOUT },

@@ -11,6 +11,7 @@
 - [An abort replayed a reused key with the cells of another row](abort-replays-reused-key.md)
 - [`migrate abort` replayed a write on another row](abort-replays-write-on-other-row.md)
 - [The fallback of `migrate abort` left out older commits and reverts](abort-rewind-drops-commits.md)
+- [A collection that a lost file ended kept its removed segments open](aborted-collection-keeps-segments-open.md)
 - [A store kept the result of every aborted migration](aborted-migration-keeps-result.md)
 - [An abort in a copied clone applied an increment twice](aborts-in-copies-repeat-increment.md)
 - [Acknowledged writes to identical rows conflicted after an upgrade](acknowledged-identical-rows-conflict.md)
@@ -154,6 +155,7 @@
 - [Two deletes of different identical rows counted once](deletes-of-identical-late-inserts-count-once.md)
 - [Two deletes of one key conflict although both leave no row](deletes-of-one-key-conflict.md)
 - [Deletes at two versions hid a reinsert across a REKEY](deletes-of-two-versions-miss-reinsert.md)
+- [A deletion on a full disk stopped all collections](deletion-on-full-disk-stops-collection.md)
 - [The descendants of a left-out commit wrote other rows](descendant-of-repeated-commit-writes-other-row.md)
 - [A prepared statement changed its result type without saying so](described-result-types.md)
 - [A paused reader of a diff blocked garbage collection](diff-reader-guard.md)
@@ -661,6 +663,7 @@
 - [A script that ended inside `BEGIN` was applied](unfinished-script.md)
 - [The check of references to UNIQUE values stalled pushes and had false conflicts](unique-reference-check.md)
 - [A reference by a `UNIQUE` value passed to another copy](unique-reference-passes-to-other-copy.md)
+- [A node did not restore deleted segments that its inventory did not list](unlisted-segments-are-not-restored.md)
 - [A commit did not tell which deletes a cascade had made](unmarked-cascades.md)
 - [A leader that its followers could not connect to blocked bulk pushes](unreachable-leader-blocks-bulk-push.md)
 - [An unreadable sector was not repaired](unreadable-sector.md)

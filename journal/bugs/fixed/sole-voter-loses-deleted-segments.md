@@ -26,6 +26,7 @@ descendants of a deleted segment.
 The node copies each deleted segment back from its descriptor, while the inventory still reports the loss and so stops checkpoints and collections. It does so at
 the poll, at the start and the end of a scrub, and when it shuts down. A scrub follows. A collection fails if it would mark without a listed segment. If a file
 cannot be restored, as after a truncation, the inventory is removed as before, and no collection runs until a scrub has ended.
+A later fix covers [the segments that the inventory does not list](unlisted-segments-are-not-restored.md), and retries a failed restoration.
 
 A request for a scrub at the end of the routine one would have satisfied the test, but left the checkpoints, the collector and the stop as they were.
 

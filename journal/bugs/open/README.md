@@ -6,6 +6,7 @@
 - [A copy cannot lower a `MERGE MAX` cell of an inherited insert](copy-cannot-lower-inherited-cell.md)
 - [A violation that a newer version has corrected is a conflict (open)](corrected-violation.md)
 - [A copy of a disk image replaces its original's record](disk-image-replaces-clone-record.md)
+- [A segment that is truncated to length 0 kills the node](emptied-segment-crashes-node.md)
 - [A slow follower copies a bulk commit twice](follower-copies-bulk-commit-twice.md)
 - [A late commit runs a window function or a recursion again in full](late-commit-reruns-step.md)
 - [The memory of a merge with a conflict grows with its commits](long-backlog-memory.md)

@@ -90,7 +90,7 @@ impl Scrubber {
             node.request_checkpoint();
         }
         if lacks_inventory && is_requested {
-            disk.create_inventory()?;
+            storage.create_inventory_after_scrub(request_count)?;
         }
         if !lost_chunks.is_empty() {
             let (chunk_count, first) = (lost_chunks.len(), lost_chunks.first());

@@ -17,6 +17,8 @@ struct Findings {
     served_request_count: u64,
     /// The value of `request_count` after the last loss of a file that could not be restored.
     lost_file_request_count: u64,
+    /// The same for a file whose records the node cannot read through a descriptor either.
+    unreadable_file_request_count: u64,
 }
 
 /// Identifies the requests for a scrub that were made up to some moment.
@@ -29,17 +31,26 @@ impl DamageRegistry {
         self.0.lock().request_count += 1;
     }
 
-    /// Requests a scrub because the store lacks an unknown set of chunks.
-    pub fn report_lost_file(&self) {
+    /// Requests a scrub because the store's files lack an unknown set of chunks. `is_readable` tells whether the
+    /// node still has all of those open.
+    pub fn report_lost_file(&self, is_readable: bool) {
         let mut findings = self.0.lock();
         findings.request_count += 1;
         findings.lost_file_request_count = findings.request_count;
+        if !is_readable {
+            findings.unreadable_file_request_count = findings.request_count;
+        }
     }
 
-    /// Returns whether no complete scrub has followed the last [`Self::report_lost_file`].
-    pub fn has_lost_file(&self) -> bool {
+    /// Returns whether a call of [`Self::report_lost_file`] has followed the first `request_count` requests.
+    pub fn has_lost_file_after(&self, request_count: RequestCount) -> bool {
+        request_count.0 < self.0.lock().lost_file_request_count
+    }
+
+    /// Returns whether no complete scrub has followed the last report of a lost file that is not readable.
+    pub fn has_unreadable_file(&self) -> bool {
         let findings = self.0.lock();
-        findings.served_request_count < findings.lost_file_request_count
+        findings.served_request_count < findings.unreadable_file_request_count
     }
 
     /// Requests a scrub if there are lost chunks, which a state that was replaced may not need.

@@ -245,6 +245,7 @@ fn open_store(directory: &Path) -> Result<DiskStore> {
     if let Err(error) = StoreKind::Node.write_mark(&*file_system, directory) {
         tracing::warn!(%error, "cannot mark the store as a node's");
     }
+    store.start_tracking_segments()?;
     Ok(store)
 }
 

@@ -193,6 +193,7 @@ impl DiskStore {
             let name = SegmentName::new(sequence, file_system.generate_nonce(), capacity);
             if let Some((segment, lock)) =
                 Segment::create(file_system, &self.view.directory, name, state)?
+                && self.track_segment(name)?
             {
                 self.view.add_segments(std::slice::from_ref(&segment));
                 let locked = (segment, Arc::new(lock));

@@ -6,13 +6,13 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_base::{decode, encode};
 
 use super::DiskStore;
 use super::segment::{Segment, SegmentName, SegmentState};
-use super::view::SegmentList;
 use crate::envelope::{self, Magic};
 use crate::error::ignore_not_found;
 use crate::{IoResultExt, Lock, Result, StoreError};
@@ -36,9 +36,12 @@ pub enum InventoryStatus {
 }
 
 impl DiskStore {
-    /// Compares the segments with the inventory.
+    /// Compares the segments with the inventory. A tracked store also reports a deletion without one.
     pub fn check_inventory(&self) -> Result<InventoryStatus> {
         let _lock = self.lock_inventory()?;
+        if let Some(path) = self.find_unacknowledged_deletion()? {
+            return Ok(InventoryStatus::Incomplete(path));
+        }
         let Some(inventory) = self.read_inventory()? else { return Ok(InventoryStatus::Absent) };
         let lost_segment = self.find_lost_segment(&inventory)?;
         Ok(lost_segment.map_or(InventoryStatus::Complete, InventoryStatus::Incomplete))
@@ -60,7 +63,7 @@ impl DiskStore {
     }
 
     /// Durably removes the inventory, so that a repair that is interrupted starts again. It also
-    /// ends the appends to open segments that were deleted.
+    /// ends the appends to open segments that were deleted, and the reports of the deletions so far.
     pub fn remove_inventory(&self) -> Result<()> {
         let lock = self.lock_inventory()?;
         self.remove_incomplete_copy()?;
@@ -68,7 +71,7 @@ impl DiskStore {
         while let Some(segment) = self.find_unlinked_open_segment()? {
             self.seal_deleted_segment(&segment)?;
         }
-        Ok(())
+        self.acknowledge_deletions()
     }
 
     /// Returns whether the inventory lists the segment `name`.
@@ -76,18 +79,44 @@ impl DiskStore {
         Ok(self.read_inventory()?.is_some_and(|it| it.contains_key(&name.to_string())))
     }
 
-    /// Returns the current segments, and fails if they lack a record that the inventory covers. Marking would
-    /// take the chunks below such a record for garbage. The caller holds the collector's lock.
-    pub(super) fn list_complete_segments(&self) -> Result<SegmentList> {
-        let (inventory, segments) = (self.read_inventory()?, self.view.refresh()?);
+    /// Returns whether every record that the inventory covers is in a segment that exists or is tracked.
+    pub fn are_listed_records_readable(&self) -> Result<bool> {
+        let _lock = self.lock_inventory()?;
+        match self.list_complete_segments() {
+            Err(StoreError::CorruptFile { .. }) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Returns the current and the tracked segments, and the names of those that have no path. It fails if they lack
+    /// a record that the inventory covers, since marking would take the chunks below such a record for garbage.
+    /// The caller holds the collector's lock or the inventory's.
+    pub(super) fn list_complete_segments(&self) -> Result<(Vec<Arc<Segment>>, Vec<SegmentName>)> {
+        let (inventory, mut deleted) = (self.read_inventory()?, self.list_tracked_segments());
+        let mut segments = self.view.refresh()?.to_vec();
+        deleted.retain(|tracked| segments.iter().all(|it| it.name != tracked.name));
+        let deleted_names = deleted.iter().map(|segment| segment.name).collect();
+        segments.append(&mut deleted);
         let mut lengths = Inventory::new();
         for segment in segments.iter().filter(|_| inventory.is_some()) {
             lengths.insert(segment.name.to_string(), segment.get_length()?);
         }
         match inventory.iter().flatten().find(|(name, length)| lengths.get(*name) < Some(length)) {
             Some((name, _)) => Err(create_loss_error(self.view.directory.join(name))),
-            None => Ok(segments),
+            None => Ok((segments, deleted_names)),
         }
+    }
+
+    /// Fails if a tracked segment is deleted whose name is not among `known_names`.
+    pub(super) fn require_no_other_deletion(&self, known_names: &[SegmentName]) -> Result<()> {
+        let deleted = self.list_deleted_segments()?;
+        let other = deleted.iter().find(|it| !known_names.contains(&it.segment.name));
+        other.map_or(Ok(()), |it| Err(create_loss_error(it.segment.path.clone())))
+    }
+
+    fn find_unacknowledged_deletion(&self) -> Result<Option<PathBuf>> {
+        let deleted = self.list_deleted_segments()?;
+        Ok(deleted.iter().find(|it| !it.is_deletion_acknowledged).map(|it| it.segment.path.clone()))
     }
 
     /// Prepares the removal of the segments with `names`. The caller holds the returned lock until
@@ -108,6 +137,9 @@ impl DiskStore {
     }
 
     fn update_inventory_without(&self, _: &Lock, excluded_names: &[SegmentName]) -> Result<()> {
+        if let Some(path) = self.find_unacknowledged_deletion()? {
+            return Err(create_loss_error(path));
+        }
         let Some(previous) = self.read_inventory()? else { return Ok(()) };
         if let Some(path) = self.find_lost_segment(&previous)? {
             return Err(create_loss_error(path));
@@ -128,7 +160,7 @@ impl DiskStore {
     }
 
     /// A collector seals a segment before it removes it, so another program has deleted the result.
-    fn find_unlinked_open_segment(&self) -> Result<Option<std::sync::Arc<Segment>>> {
+    fn find_unlinked_open_segment(&self) -> Result<Option<Arc<Segment>>> {
         for segment in self.view.get_segments()?.iter() {
             if segment.file.get_metadata().with_path("stat", &segment.path)?.link_count == 0
                 && segment.is_open_unless_unlinked()?

@@ -26,6 +26,7 @@ mod scrub;
 mod segment;
 mod segment_writer;
 mod sync_flags;
+mod tracking;
 mod verify;
 mod view;
 
@@ -50,6 +51,7 @@ pub use pins::Pin;
 use record::Record;
 pub use scrub::read_chunk_from_disk;
 use segment::{Segment, SegmentState};
+use tracking::SegmentTracker;
 pub use verify::VerifyReport;
 use view::{View, sum_segment_lengths};
 
@@ -95,6 +97,7 @@ struct SharedState {
     append: AppendState,
     /// The segments that the handle's [`StoreJob`] has created, while it runs.
     job_segments: Mutex<Option<Vec<LockedSegment>>>,
+    tracker: SegmentTracker,
 }
 
 /// The disk space of a store.
@@ -125,7 +128,7 @@ impl DiskStore {
         };
         create_directories().with_path("create", directory)?;
         ControlFile::create(&*file_system, directory)?;
-        Self::open_shared(file_system, directory)
+        Self::open_shared(file_system, directory, SegmentTracker::default())
     }
 
     /// Like [`DiskStore::create`] for a `directory` that is known to have held a store. It also
@@ -144,14 +147,22 @@ impl DiskStore {
 
     /// Opens an existing store in constant time and without a lock.
     pub fn open(file_system: Arc<dyn FileSystem>, directory: &Path) -> Result<Self> {
-        Self::open_shared(share_directory(file_system, directory), directory)
+        Self::open_shared(
+            share_directory(file_system, directory),
+            directory,
+            SegmentTracker::default(),
+        )
     }
 
-    fn open_shared(file_system: Arc<dyn FileSystem>, directory: &Path) -> Result<Self> {
+    fn open_shared(
+        file_system: Arc<dyn FileSystem>,
+        directory: &Path,
+        tracker: SegmentTracker,
+    ) -> Result<Self> {
         let control = ControlFile::open(file_system.clone(), directory)?;
         let view = Arc::new(View::new(file_system.clone(), directory.join(SEGMENTS_DIRECTORY)));
         let (directory, (append, job_segments)) = (directory.to_owned(), Default::default());
-        let shared = SharedState { file_system, directory, control, append, job_segments };
+        let shared = SharedState { file_system, directory, control, append, job_segments, tracker };
         Ok(Self { shared: Arc::new(shared), view })
     }
 
@@ -179,7 +190,11 @@ impl DiskStore {
 
     /// Returns a separate handle, which keeps no segment open until it is used.
     pub fn reopen(&self) -> Result<Self> {
-        Self::open_shared(self.shared.file_system.clone(), self.directory())
+        Self::open_shared(
+            self.shared.file_system.clone(),
+            self.directory(),
+            self.shared.tracker.clone(),
+        )
     }
 
     /// Returns whether the directory no longer has the files that this handle has open, as after a move

@@ -172,3 +172,148 @@ fn collection_keeps_the_descendants_of_a_segment_that_is_restored_meanwhile() {
         }
     }
 }
+
+fn create_tracked_store(process: &SimulatedFileSystem, has_inventory: bool) -> DiskStore {
+    let store = create_store(process);
+    store.start_tracking_segments().unwrap();
+    if has_inventory {
+        store.create_inventory().unwrap();
+    }
+    store
+}
+
+fn delete_segments(process: &SimulatedFileSystem) {
+    list_segments(process).iter().for_each(|(path, _)| process.remove_file(path).unwrap());
+}
+
+fn count_leaves_after_power_loss(process: &SimulatedFileSystem, root: &ChunkHash) -> usize {
+    read_leaves(&open_store(&process.lose_power()), root).unwrap().len()
+}
+
+#[test]
+fn deleted_segment_of_a_job_is_restored_after_the_job() {
+    for has_inventory in [false, true] {
+        let process = SimulatedFileSystem::new(0);
+        let store = create_tracked_store(&process, has_inventory);
+        let job = store.begin_job().unwrap();
+        let root = put_tree(job.get_store(), create_leaves(0..8, 100));
+        delete_segments(&process);
+        assert!(matches!(store.check_inventory().unwrap(), InventoryStatus::Incomplete(_)));
+        assert_eq!(store.restore_deleted_segments().unwrap(), 0, "the job can still append");
+        drop(job.finish().unwrap());
+        assert_eq!(store.update_inventory().unwrap_err().get_code(), ErrorCode::Corrupt);
+        assert!(store.restore_deleted_segments().unwrap() > 8);
+        store.update_inventory().unwrap();
+        assert_eq!(count_leaves_after_power_loss(&process, &root), 8);
+    }
+}
+
+#[test]
+fn deleted_directory_is_restored_without_the_collected_segments() {
+    let process = SimulatedFileSystem::new(0);
+    let store = create_tracked_store(&process, false);
+    publish_tree(&store, 0).unwrap();
+    let root = publish_tree(&store, 100).unwrap();
+    collect_all(&store).unwrap();
+    assert_eq!(store.check_inventory().unwrap(), InventoryStatus::Absent);
+    let segments = list_segments(&process);
+    process.remove_directory_all("/store/segments".as_ref()).unwrap();
+    assert!(store.restore_deleted_segments().unwrap() > 20);
+    assert_eq!(list_segments(&process), segments);
+    assert_eq!(count_leaves_after_power_loss(&process, &root), 20);
+}
+
+#[test]
+fn restoration_that_found_no_space_succeeds_later() {
+    let process = SimulatedFileSystem::new(0);
+    let store = create_tracked_store(&process, true);
+    let root = publish_tree(&store, 0).unwrap();
+    delete_segments(&process);
+    process.set_capacity(Some(process.get_used_bytes()));
+    assert_eq!(store.restore_deleted_segments().unwrap_err().get_code(), ErrorCode::DiskFull);
+    assert!(store.are_listed_records_readable().unwrap());
+    store.remove_inventory().unwrap();
+    assert_eq!(store.check_inventory().unwrap(), InventoryStatus::Absent);
+    process.set_capacity(None);
+    assert!(store.restore_deleted_segments().unwrap() > 20);
+    assert_eq!(count_leaves_after_power_loss(&process, &root), 20);
+}
+
+#[test]
+fn truncated_segment_of_a_tracked_store_is_unreadable() {
+    let process = SimulatedFileSystem::new(0);
+    let store = create_tracked_store(&process, true);
+    publish_tree(&store, 0).unwrap();
+    let (path, length) = list_segments(&process).remove(0);
+    process.open(&path, OpenMode::ReadWrite).unwrap().set_length(length - 1).unwrap();
+    assert!(!store.are_listed_records_readable().unwrap());
+}
+
+#[test]
+fn collection_marks_through_a_deleted_segment_and_keeps_other_copies() {
+    let process = SimulatedFileSystem::new(0);
+    let store = create_tracked_store(&process, true);
+    let (child, chunks) = build_tree(create_leaves(0..20, 1500));
+    let (duplicate, duplicate_chunks) = build_tree(create_leaves(100..108, 1500));
+    let parent = Chunk::new(&[child, duplicate], b"parent");
+    store.put_chunks(std::slice::from_ref(&parent)).unwrap();
+    store.put_chunks(&duplicate_chunks).unwrap();
+    store.sync().and_then(|()| store.write_reference("head", &parent.hash())).unwrap();
+    collect_all(&store).unwrap();
+    delete_segments(&process);
+    store.remove_inventory().unwrap();
+    store.put_chunks(&[chunks, duplicate_chunks].concat()).unwrap();
+    let garbage = put_tree(&store, create_leaves(200..208, 1500));
+    store.sync().unwrap();
+
+    assert_eq!(collect_all(&store).unwrap().removed_segment_count, 1);
+    let reader = open_store(&process);
+    assert!(reader.get_chunk(&garbage).is_err());
+    assert_eq!(read_leaves(&reader, &child).unwrap().len(), 20);
+    assert_eq!(read_leaves(&reader, &duplicate).unwrap().len(), 8);
+}
+
+#[test]
+fn collection_keeps_the_originals_if_its_output_is_deleted() {
+    let process = SimulatedFileSystem::new(0);
+    let store = create_tracked_store(&process, true);
+    // More than one batch of copies, after each of which the collector polls for a cancellation.
+    let root = put_tree(&store, create_leaves(0..300, 10_000));
+    store.sync().and_then(|()| store.write_reference("head", &root)).unwrap();
+    let originals = list_segments(&process);
+    let delete_output = || {
+        for (path, _) in list_segments(&process).iter().filter(|it| !originals.contains(it)) {
+            process.remove_file(path).unwrap();
+            // A node does this, because it cannot restore a locked segment.
+            store.remove_inventory().unwrap();
+        }
+        false
+    };
+    let options = GcOptions {
+        is_exhaustive: true,
+        is_cancelled: Some(&delete_output),
+        ..GcOptions::default()
+    };
+    assert_eq!(store.collect_garbage(&options).unwrap_err().get_code(), ErrorCode::Corrupt);
+    assert_eq!(count_leaves_after_power_loss(&process, &root), 300);
+}
+
+#[test]
+fn aborted_collection_releases_the_segments_that_it_has_removed() {
+    let process = SimulatedFileSystem::new(0);
+    let store = create_tracked_store(&process, true);
+    publish_tree(&store, 0).unwrap();
+    let (path, _) = list_segments(&process).remove(0);
+    let is_aborted = || !process.exists(&path).unwrap();
+    let released_paths = std::sync::Mutex::new(Vec::new());
+    let release_views = |paths: &[_]| released_paths.lock().unwrap().extend_from_slice(paths);
+    let options = GcOptions {
+        is_exhaustive: true,
+        is_aborted: Some(&is_aborted),
+        release_views: Some(&release_views),
+        release_delay: std::time::Duration::from_millis(300),
+        ..GcOptions::default()
+    };
+    assert_eq!(store.collect_garbage(&options).unwrap_err().get_code(), ErrorCode::Cancelled);
+    assert_eq!(*released_paths.lock().unwrap(), std::slice::from_ref(&path));
+}

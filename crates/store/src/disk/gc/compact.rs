@@ -90,11 +90,13 @@ impl SegmentMarks {
 }
 
 impl DiskStore {
-    /// Returns the victims whose live records are copied, if their removal is deferred.
+    /// Returns the victims whose live records are copied, if their removal is deferred. The marking has known
+    /// that the segments with `deleted_names` have no path.
     pub(super) fn compact_segments<'a>(
         &self,
         marks: &[SegmentMarks],
         victims: &[&'a SegmentMarks],
+        deleted_names: &[SegmentName],
         options: &GcOptions<'_>,
         report: &mut GcReport,
         removed: &mut RemovedSegments,
@@ -155,11 +157,13 @@ impl DiskStore {
                 || victims.get(index + 1).is_none_or(needs_space)
             {
                 copier.writer.sync()?;
+                // A segment that was deleted since the marking may hold the copy that replaces a victim's.
+                self.require_no_other_deletion(deleted_names)?;
                 let names: Vec<_> = copied.iter().map(|victim| victim.segment.name).collect();
                 let inventory_lock = self.remove_from_inventory(&names)?;
                 report.removed_segment_count += copied.len();
                 for victim in copied.drain(..) {
-                    self.remove_file(&victim.segment.path)?;
+                    self.remove_segment(victim.segment.name)?;
                     report.removed_bytes += victim.total_bytes;
                     removed.push(victim.segment.clone(), victim.live_bytes);
                 }

@@ -153,7 +153,7 @@ impl DiskStore {
         for name in &names {
             let path = self.view.directory.join(name.to_string());
             byte_count += self.get_optional_metadata(&path)?.map_or(0, |it| it.length);
-            self.remove_file(&path)?;
+            self.remove_segment(*name)?;
         }
         let old = self.shared.control.read_threshold()?;
         self.shared.control.write_threshold(Threshold {

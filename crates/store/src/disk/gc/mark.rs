@@ -57,9 +57,11 @@ impl SegmentMarks {
     }
 }
 
-/// Traces the chunks of `segments` from `roots`.
+/// Traces the chunks of `segments` from `roots`. Those with `deleted_names` only supply references, and have no
+/// marks in the result.
 pub fn mark_reachable(
     segments: &[Arc<Segment>],
+    deleted_names: &[SegmentName],
     condemned: &[SegmentName],
     roots: Vec<ChunkHash>,
     options: &GcOptions<'_>,
@@ -84,13 +86,15 @@ pub fn mark_reachable(
     let mut order = Vec::with_capacity(segments.len());
     for (index, SegmentMarks { segment, is_unreliable, .. }) in marks.iter().enumerate() {
         order.push((
+            // A copy in a deleted segment is not durable, so it must not replace any other.
+            deleted_names.contains(&segment.name),
             is_unreliable.then(|| !condemned.contains(&segment.name)),
             segment.name,
             index,
         ));
     }
     order.sort_unstable();
-    let order: Vec<_> = order.into_iter().map(|(_, _, index)| index).collect();
+    let order: Vec<_> = order.into_iter().map(|(.., index)| index).collect();
     let (mut pending, mut unread) = (roots, Vec::new());
     while !pending.is_empty() || !unread.is_empty() {
         options.check_cancellation()?;
@@ -101,6 +105,7 @@ pub fn mark_reachable(
             read_and_mark(&mut marks, &chunk, &mut pending, options)?;
         }
     }
+    marks.retain(|marks| !deleted_names.contains(&marks.segment.name));
     Ok(marks)
 }
 

@@ -101,6 +101,9 @@ pub struct GcOptions<'a> {
     pub max_bytes_per_second: Option<u64>,
     /// Stops the collection with [`StoreError::Cancelled`] once it returns true.
     pub is_cancelled: Option<&'a (dyn Fn() -> bool + Sync)>,
+    /// Like `is_cancelled`, for a caller that keeps running: the segments that the collection has already
+    /// removed are still released and freed.
+    pub is_aborted: Option<&'a (dyn Fn() -> bool + Sync)>,
 }
 
 impl Default for GcOptions<'_> {
@@ -121,6 +124,7 @@ impl Default for GcOptions<'_> {
             blocked_copy_timeout: None,
             max_bytes_per_second: None,
             is_cancelled: None,
+            is_aborted: None,
         }
     }
 }
@@ -141,9 +145,9 @@ impl GcOptions<'_> {
     }
 
     fn check_cancellation(&self) -> Result<()> {
-        match self.is_cancelled {
-            Some(is_cancelled) if is_cancelled() => Err(StoreError::Cancelled),
-            _ => Ok(()),
+        match self.is_cancelled.iter().chain(&self.is_aborted).any(|is_set| is_set()) {
+            true => Err(StoreError::Cancelled),
+            false => Ok(()),
         }
     }
 }
@@ -307,6 +311,7 @@ impl DiskStore {
         });
         // A collection that has failed on a full disk must also free what it has removed.
         let _collector_lock = options.release_delay.is_zero().then_some(collector_lock);
+        let options = &GcOptions { is_aborted: None, ..*options };
         store.wait_for_freed_segments(&mut removed, 0, options.reader_timeout, options)?;
         result
     }
@@ -338,9 +343,12 @@ impl DiskStore {
         let nonce = owner.map(|owner| self.tag_state(owner, &mut roots.hashes)).transpose()?;
         removed.release_time = Instant::now() + options.release_delay;
         condemned.retain(|name| name.sequence >= roots.end_sequence);
-        let segments =
-            if options.dry_run { self.view.refresh() } else { self.list_complete_segments() }?;
-        let marks = mark::mark_reachable(&segments, &condemned, roots.hashes, options)?;
+        let (segments, deleted_names) = match options.dry_run {
+            true => (self.view.refresh()?.to_vec(), Vec::new()),
+            false => self.list_complete_segments()?,
+        };
+        let marks =
+            mark::mark_reachable(&segments, &deleted_names, &condemned, roots.hashes, options)?;
         drop(segments);
         report.live_bytes = marks.iter().map(|marks| marks.live_bytes).sum();
         report.live_chunk_count = marks.iter().map(|marks| marks.live_count).sum();
@@ -360,8 +368,14 @@ impl DiskStore {
         report.removed_pin_count += self.remove_dead_pins()?;
         if !victims.is_empty() {
             leases.sync_removals()?;
-            let deferred =
-                self.compact_segments(&marks, &victims, options, &mut report, removed)?;
+            let deferred = self.compact_segments(
+                &marks,
+                &victims,
+                &deleted_names,
+                options,
+                &mut report,
+                removed,
+            )?;
             if let Some(nonce) = nonce.filter(|_| !deferred.is_empty()) {
                 report.deferred_bytes = deferred.iter().map(|victim| victim.total_bytes).sum();
                 self.defer_removal(nonce, fingerprint, &marks, &deferred)?;
@@ -413,7 +427,7 @@ impl DiskStore {
         let Some(_lock) = segment.try_lock()? else { return Ok(false) };
         if segment.get_length()? < segment.get_data_start() && segment.read_state()?.is_none() {
             // Its creator died or has not locked it yet, and in that case notices the removal.
-            self.remove_file(&segment.path)?;
+            self.remove_segment(segment.name)?;
             return Ok(false);
         }
         if matches!(segment.read_state()?, Some(SegmentState::Open) | None) {

@@ -39,7 +39,7 @@ A reboot looks like a copy. An insert from before it and its delete after it are
 of that key can conflict. A clone with stashed commits gains at most one more for each reboot. No format changes. Not timed.
 
 If the original undoes its edits completely, the copy still delivers them, as after `reset --hard`. A `reset` in the copy rewrites the inherited commits and removes their mark,
-so an insert and its delete then cancel out.
+so an insert and its delete then cancel out. `clone/copy_delivers_insert_that_original_has_deleted` and `clone/reset_in_copy_loses_delete_of_inherited_insert` are expected failures for these two cases.
 
 ## Tests
 

@@ -28,6 +28,7 @@ The leader merges such an ordinary push once more. It used to refuse the push, a
 ## What is left
 
 A resolution that the clone makes still needs the older version: in `pull`, for a conflict that is not plain, and for an ordinary push of more than 64 rows or with too much work for the pipeline.
+`migration/pull_with_late_conflict_downloads_older_version` is an expected failure for `pull`: its store grows from under 0.2 MiB to 4.8 MiB for one cell.
 
 ## Tests
 

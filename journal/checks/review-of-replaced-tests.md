@@ -66,6 +66,40 @@ The rules chose these outcomes, and each discarded write is listed. They are red
 | Three `*_blocks_local_commit` scripts | A commit that blocks in another call than a sleep |
 | Tests that stop no node | Elections and failovers that load would cause with the default timeouts |
 
+## The changes from 1b4d5aa1 to 8c7d0628
+
+A model that had written none of these changes read the differences of all tests and scripts, including the tests inside source files. It ran only the simulation.
+
+### One more excuse for an amended row
+
+24dc771d raised the simulation's count from 18,408 to 18,409. **The pin is as strict as before, and hides no wrong result.** The oracle, its excuses and the seeds are unchanged.
+A temporary switch restored the former computation of a catch-up's effects, and that alone gave 18,408 again.
+
+The additional case is the claim of commit 25 in seed 69. It deletes a row of `t5`, reads `t1`, and is pushed with five earlier commits. Both builds refuse that push:
+
+| | Effect of entry 4 on `t1` | Refusal of the push |
+|---|---|---|
+| Before | Two trees, as for a bulk write | `stale_read`, which the simulation accepts without a count from any claim that has missed a commit |
+| Now | Changes of single rows, with the same root hash | Four `existence` conflicts. The oracle requires three of them |
+
+The fourth conflict is the excused one. Commit 1 reverts the insert of row 4 of `t5`, while the other side keeps that insert and deletes the row. Neither side has the row, so it is conservative, but not new.
+The clone's next pull reports the same conflict in both builds, which then accept the same commits. With all preparations discarded, seed 69 gives the present entries and conflicts exactly.
+
+Only two more of the 2,000 seeds have other counts, and neither has another excuse. In seed 1979 two `existence` conflicts replace a `stale_read`, and in seed 1639 a clone fetches one more version.
+
+### The other changes
+
+No test was deleted or ignored, and no seed or timeout changed. All twelve scripts that left the expected failures keep their commands and assertions.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `sync_advances_the_mirror_once_its_daemon_has_fallen_behind` | It expects one advance in 260 syncs instead of two in 60, because the product's limit rose from 24 entries to 256 | **Slightly weaker.** The count is still exact, but a mirror that advances only once now passes. Two advances need about 520 syncs |
+| `migration/lazy_clone_with_work_fills_local_table_after_retirement` | It expects the row `1,unpushed` instead of `1,old` | As strict. The former value was the bug of `outdated_lazy_clone_fills_local_table_without_own_work`, and a full clone reads its own work too |
+| `migration/lazy_clone_without_exact_rows_migrates_after_backup_branch` | The stale clone writes another table, because it is no longer refused with work in the migration's input | As strict. The assertion is unchanged. `lazy_clone_behind_two_migrations_migrates_after_backup_branch` requires the refusal with the former work, and `outdated_lazy_clone_fills_local_table_like_full_clone` the new rows |
+| The model's merges | One in twelve also compares indexed lookups with the plain ones | Stricter. It merges with the same records as before |
+| `catch_up_of_a_preparation_costs_only_the_commits_that_have_passed_it` | It is no longer expected to fail | Stricter |
+| The tests of feeds, metered scripts and the script worker, and `block_checkpoints` | They follow changed types, and the feed tests gain assertions | As strict |
+
 ## Leads without a test
 
 The authors and the tester saw these, or inferred them from the code.

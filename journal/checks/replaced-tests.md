@@ -285,3 +285,12 @@ histories of `ours_discards_write_after_set_null`, `ours_restores_row_without_re
 | `copied_rows::revert_of_a_superseded_delete_is_refused`, `duplicates::later_writes_of_each_side_apply_to_its_own_row` | A stop between two deletes, and then the final rows | The same rows without that stop | Deletes merge |
 | `replaced_parents::child_conflicts_with_the_replacement_of_a_parent_that_has_no_primary_key`, `reinserted_parents::child_conflicts_with_another_row_after_a_retraction_without_a_primary_key` | An identical `REPLACE` made another row | A delete and an insert make it, with the same assertions | An identical `REPLACE` is no write |
 | Script `replace_of_keyless_parent_conflicts_with_child` | The same | Its `REPLACE` changes a value. `identical_replace_of_keyless_parent_keeps_child` has the former history and requires a merge | The same |
+
+## Two setups that no longer reached their trigger
+
+Both scripts keep their assertions.
+
+| Script | Why its setup failed | Change | Evidence |
+|---|---|---|---|
+| `storage/rsync_during_collection_loses_rows` | It deleted uncommitted rows in a copy of a template. A copy now keeps inherited work, so there was no garbage to collect | Each round creates its own clone | It still fails on 7ea545e6 with a missing chunk |
+| `migration/retirement_during_sync_strands_resolution` | The leader now resolves its conflict in one request, so no retirement could come between two | The commit has 100 more rows, which leaves the resolution to the clone | It still fails on the three builds at hand from before its fix |

@@ -15,6 +15,7 @@
 - [`ours` is refused for a retired delete that followed a backfill](ours-is-refused-for-delete-after-backfill.md)
 - [A paused writer stops its store's garbage collection](paused-writer-stops-collection.md)
 - [A push can break a staged migration that is not incremental](recomputed-migration-is-not-staged.md)
+- [`push --recover` fails after the repair of a private extension](recovery-fails-after-repair-of-extension.md)
 - [`ours` gave a child to the row that replaced its parent at a retired version](retired-cascade-gives-child-to-new-parent.md)
 - [A retirement can turn a harmless older edit into a conflict](retirement-gives-false-conflict.md)
 - [A push reads each write to its rows that its author has missed](stale-edit-reads-all-row-writes.md)

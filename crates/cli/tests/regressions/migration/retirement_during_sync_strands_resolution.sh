@@ -6,12 +6,13 @@ source "$(dirname "$0")/../common.sh"
 require_programs python3
 require_idle_machine
 export ANABRANCH_DAEMON=off
-create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, uid INTEGER, title TEXT)" "INSERT INTO t VALUES (1, 1, 'old')" a late b
+create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, uid INTEGER, title TEXT); CREATE TABLE padding (id INTEGER PRIMARY KEY)" "INSERT INTO t VALUES (1, 1, 'old')" a late b
 commit_sql late "UPDATE t SET title = 'late'"
 publish_migration a "ALTER TABLE t REKEY id FROM (uid)"
 run_command a sync
 run_command b sync --migrate
-commit_sql b "UPDATE t SET title = 'ours'"
+# The leader leaves the resolution of a push of more than 64 rows to the clone.
+commit_sql b "UPDATE t SET title = 'ours'; $(render_series 100) INSERT INTO padding SELECT i FROM series"
 run_command late sync --migrate
 python3 "$support_directory/request_gate.py" $((base_port + 9)) $((base_port + 1)) &
 wait_until 10 test -e proxy_ready || fail_setup "the proxy does not listen after 10 s"

@@ -3,9 +3,6 @@
 # CONTROL=1 lets the collector exit before the restore.
 . "$(dirname "$0")/../common.sh"
 require_programs strace rsync pgrep
-create_local_database "CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB)" "" template
-run_command template sql "$(render_series 120) INSERT INTO t SELECT i, randomblob(100000) FROM series"
-run_command template gc
 measure_segments() { du -sb $1/.anabranch/store/segments | cut -f 1; }
 resume_collector() { kill -CONT $(pgrep -P $tracer_id) 2>/dev/null; }
 has_exited() { ! kill -0 $tracer_id 2>/dev/null || { resume_collector; false; }; }
@@ -13,7 +10,11 @@ has_copied() { [ "$(measure_segments a)" -gt $((initial_bytes + $1)) ] || { resu
 results=
 # The first restore deletes the collector's new segment. The second overwrites it with an earlier part.
 for option in --delete --inplace; do
-  rm -rf a backup && cp -a template a
+  rm -rf a a.migrations backup
+  # A copy of a clone would keep the rows that it deletes below, as inherited work.
+  create_local_database "CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB)" ""
+  run_command a sql "$(render_series 120) INSERT INTO t SELECT i, randomblob(100000) FROM series"
+  run_command a gc
   # The first call of a background process is setpriority. It is killed there and run again below.
   strace --follow-forks --quiet=all --output=trace --trace=setpriority --inject=setpriority:signal=KILL "$binary" -C a sql \
     "DELETE FROM t WHERE id > 60; $(render_series 150) INSERT INTO t SELECT i + 200, randomblob(100000) FROM series" >&2 2>/dev/null

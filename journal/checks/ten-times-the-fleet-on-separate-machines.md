@@ -138,6 +138,72 @@ The killed node began the build again after its restart. The administrator's hos
 
 **Question.** The queue of late pushes, the pacing of checkpoints and the clone's upgrade were each changed and timed on one machine. What is the tail now on capped disks and slow processors, and what causes it?
 
+One run with 30 million rows, of a build without link-time optimization that joined the changes which existed then: about e571cf91. **All 14 checks passed, and no sync failed.** The limit was 10 ms at the median and 32 ms at p99.
+
+| Requests of the 204 real clones | Count | p50 | p99 | Maximum |
+|---|---|---|---|---|
+| **All syncs** | 4,211 | **34 ms** | **364 ms** | 0.94 s |
+| Upgrade until acknowledged | 408 | 109 ms | 1.6 s | 5.5 s |
+
+| Mean ms of a sync | Total | Late start | Process | Computing | Remote | Disk sync | Lock | Other | Requests |
+|---|---|---|---|---|---|---|---|---|---|
+| Fastest 90% | 39 | 0.5 | 6.5 | 11 | 15 | 2.2 | 0.0 | 2.8 | 1.0 |
+| Next 9% | 149 | 4.7 | 9.6 | 23 | 77 | 9.8 | 4.5 | 21 | 1.2 |
+| Slowest 1% | 495 | 69 | 9.8 | 24 | 304 | 10 | 39 | 40 | 2.1 |
+
+Of the 43 slowest syncs, 34 waited longest for the remote, mostly in the workload's bursts of four times the rate, and they made two requests on average. That led to [the changes for bursts](../decisions/bursts-on-the-leader.md).
+A probe that synced 4 KiB every 50 ms on each node showed blocks of 30 s with a saturated disk, which led to [a fix of the rate control](../decisions/syncs-beside-background-work.md).
+The switch to the backfill took 100 s instead of 20, so the preparation for [clones that skip a version](../decisions/skipping-a-version.md) got its own thread.
+
 ## With all speed changes
 
 **Question.** Do the changes to the leader's bursts, the rate control and the requests of a sync lower that tail, and does the switch to the backfill come on time again?
+
+One run at 7b4b76bf. **All 14 checks passed, for 333,787 commits, and no sync failed.** Two echoes took 6.3 ms at the median and 38 ms at p99, so **the limit is 10 ms at the median and 42 ms at p99**.
+The hypervisor took 10% of the busiest node's time, against 15% in the second run. The run on 100 hosts used other virtual machines of the same pool meanwhile.
+
+| Requests of the 204 real clones | Count | p50 | p99 | Maximum | Times the limit: p50, p99 | Second run: p50, p99 |
+|---|---|---|---|---|---|---|
+| **All syncs** | 4,086 | **29 ms** | **195 ms** | 744 ms | 2.8, 4.6 | 42 ms, 1.4 s |
+| Without a conflict or an own upgrade | 3,689 | 29 ms | 193 ms | 744 ms | | 41 ms, 0.98 s |
+| During the clone's own upgrade | 3 | 214 ms | | 320 ms | | 2.4 s, 17 s |
+| Upgrade until acknowledged | 408 | 125 ms | 1.4 s | 8.0 s | | 0.31 s, 23 s |
+
+| Phase, in seconds from the start | Half of the machines | Last |
+|---|---|---|
+| A node has built the rekey, from 117 | 252 | 258 |
+| The switch to the rekey | 324 | |
+| A node has built the backfill, from 440 | 445 | 451 |
+| The switch to the backfill | 510 | |
+| All clones of a host have synced at version 3, after their random delays | 563 | 567 |
+| A host has verified its rows | 689 | 712 |
+
+| Seconds | Phase | Sync p50 of each 30 s | p99 | Median host: computing, waiting for the disk, idle | Busiest node: computing, stolen |
+|---|---|---|---|---|---|
+| 0 to 120 | Steady | 25 to 26 ms | 94 to 140 ms | 9 to 19%, 2 to 3%, 78 to 89% | 37 to 40%, 10 to 17% |
+| 120 to 330 | All machines build the rekey | 27 to 32 ms | 95 to 266 ms | 32 to 48%, 3 to 10%, 46 to 61% | 39 to 54%, 7 to 16% |
+| 360 to 420 | Late commits through the rekey | 27 to 32 ms | 75 to 94 ms | 6 to 15%, 0 to 1%, 83 to 93% | 31 to 41%, 16 to 19% |
+| 420 to 510 | Late commits beside the build of the backfill | 37 to 68 ms | 214 to 260 ms | 26 to 52%, 3 to 14%, 32 to 71% | 48 to 64%, 5 to 15% |
+| 510 to 600 | The killed leader, and the last upgrades | 23 to 26 ms | 86 to 224 ms | 19 to 24%, 1 to 2%, 73 to 77% | 39 to 48%, 5 to 6% |
+
+| Mean ms of a sync | Total | Late start | Process | Computing | Remote | Disk sync | Lock | Other | Requests | Disk syncs |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Fastest 90% | 31 | 0.3 | 5.3 | 11 | 12 | 1.1 | 0.0 | 1.7 | 1.0 | 1.7 |
+| Next 9% | 110 | 2.8 | 6.8 | 26 | 49 | 4.7 | 0.0 | 21 | 1.0 | 2.1 |
+| Slowest 1% | 265 | 63 | 9.6 | 30 | 72 | 21 | 1.2 | 68 | 1.1 | 2.1 |
+
+Nodes peaked at 16.3 GB of disk and 4.3 GB of memory, and hosts at 18.1 and 1.7 GB. The probe's disk syncs above 20 ms added up to 1.7, 13.4 and 2.4 s on the three nodes, against 19.7, 9.4 and 12.0 s in the previous run.
+
+**Why the last ones were last.** No cause dominates any longer. Of the 41 slowest syncs, 13 waited longest for the remote, 13 for other threads or disk reads on their host, 11 for their clone's previous command, 3 for their disk sync, and one computed.
+
+**This run is easier than the first two in one way.** The switch to the backfill took 70 s instead of 20, and came after every clone had upgraded to the rekey. So no real clone skipped a version, and the wave of late commits through two migrations,
+which overloaded the first run, did not occur. The gain for those cases is shown only on one machine.
+
+### What stands in the way
+
+| Measure | Now | Goal | Obstacle |
+|---|---|---|---|
+| Sync p50 | 29 ms | Limit 10 ms | The daemon lags about 80 commits, and a sync [applies them itself](../decisions/private-extensions.md): 11 ms of computing, and a second disk sync |
+| Sync p99 | 195 ms | 84 ms, twice the limit | The steady p99 is already 94 to 140 ms, from bursts on the leader. The host's share of the slowest 1% is 130 ms, of which 68 ms are waits that nobody has explained |
+| Upgrade until acknowledged, p99 | 1.4 s | 1 s | Seven deliveries took 1.1 to 1.3 s at 445 to 448 s, when the nodes built the backfill and a pass of [the serial queue](../decisions/late-waves.md) took 45 ms. Two runs of `migrate` took 2.1 and 7.9 s, and were not profiled |
+| The switch after the nodes' last build | 66 and 58 s | 15 s | It waits for the stores, whose builds have the lowest priority. That wait was not profiled, and for the backfill it was about 10 s before these changes |

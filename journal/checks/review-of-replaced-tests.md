@@ -108,3 +108,17 @@ The authors and the tester saw these, or inferred them from the code.
 |---|---|
 | `--sql` after `--ours` kept a deleted row, apparently without listing the delete | One random history, which no model has reproduced |
 | Above about 170,000 colliding identical rows, the merge reports conflicts instead of renumbering | A run with 200,000 rows |
+
+## Five scripts changed after 7b4b76bf
+
+A model that had written none of them ran each script and its control once. All controls pass.
+
+| Script | Verdict |
+|---|---|
+| `storage/rsync_during_collection_loses_rows` | As strict. It passes now, and ends with a missing chunk on 7ea545e6. That error occurs in a setup command, so its exit status is 2 |
+| `migration/retirement_during_sync_strands_resolution` | As strict. It fails on two builds from before its fix. The present build resolves twice, and only once in the control, so the retirement still overtakes the resolution. The leader's own resolution of a small push is outside this script |
+| `clone/unread_pipeline_result_of_serve_loses_outcome`, `clone/unread_result_of_serve_is_lost_behind_lock` | As strict. Their histories without the control are unchanged, and fail as pinned on a build without 00951e97. The former controls needed that reverted commit. The new ones read the results and reject a second report, but no longer isolate the pipeline or the lock as the cause |
+| `storage/emptied_segment_crashes_node` | **It was weaker:** a node that ran without serving passed. The review restored the tester's assertion of three serving voters, which now follows the scrub instead of a sleep of 10 s. The script still ends with SIGBUS |
+
+By reading, no script added since 7b4b76bf depends on timing without `require_idle_machine`. The two scripts of `serve` that lack the call wait for data on a socket, and `serve` locks an outcome until it has written the receipt.
+Both gave the same results in six runs of each mode, at a load average above 80 on 32 cores.

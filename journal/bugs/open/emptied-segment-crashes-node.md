@@ -18,4 +18,4 @@ None was made. A fix needs a handler of that signal, or lookups without [the map
 
 ## Tests
 
-`storage/emptied_segment_crashes_node` is an expected failure. The tester's version slept for 10 s and then listed the voters. This one waits until the process has ended or has scrubbed its store.
+`storage/emptied_segment_crashes_node` is an expected failure. The tester's version slept for 10 s and then listed the voters. This one waits until the process has ended or has scrubbed its store, and then lists them.

@@ -20,3 +20,5 @@ is_repaired() { sed -n '/a file was deleted or truncated/,$p' node1.log | grep -
 has_outcome() { has_exited || is_repaired; }
 wait_until 120 has_outcome || fail_setup "node 1 has neither exited nor scrubbed its store"
 assert_one_of "$(has_exited && echo exited || echo running)" running
+wait_until 10 are_all_nodes_voting
+assert_one_of "$(list_voters | sort | paste -sd ' ')" "1 2 3"

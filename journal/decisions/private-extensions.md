@@ -34,7 +34,8 @@ One request, no lock, one disk sync, and the time to apply the entries that the 
 | Store the reply unapplied, and apply it at the next read | Rejected on paper. The sync would have one disk sync and no reads, but the next command would pay for them, and every reader of the state would need the new case |
 | Replies of up to 1,024 entries | Not kept. After a stall of the leader, every waiting sync would receive up to a megabyte, which is [the feedback loop](waiting-for-a-mirror.md) that the limit prevents |
 
-An extension has at most 256 entries, 1 MiB and 8,192 changes, and no upgrade, retirement, bulk write or commit above 16 KiB. Any other reply advances the mirror as before, so a stopped daemon is still replaced by the syncs.
+An extension has at most 256 entries, 1 MiB and 8,192 changes, and no upgrade, retirement, bulk write or commit above 16 KiB. The rows that it updates have at most 256 KiB, and 512 bytes more for each change.
+Any other reply advances the mirror as before, so a stopped daemon is still replaced by the syncs.
 
 ## Measurements
 
@@ -59,6 +60,8 @@ A third run on separate machines had this change, together with others to the no
 ## What went wrong
 
 The first version also applied large commits privately. A client test that expects a pushed update of 3,000 rows in the shared store failed. Each clone that synced before the daemon's next batch would have written those rows again, so a commit above 16 KiB advances the mirror.
+
+The second version limited only the encoded entries, so [updates of wide rows](../bugs/fixed/extension-copies-wide-rows.md) were still written by each clone.
 
 ## What stands in the way
 

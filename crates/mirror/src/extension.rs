@@ -20,6 +20,10 @@ const MAX_SIZE: usize = 1 << 20;
 const MAX_CHANGE_COUNT: usize = 8192;
 /// A larger commit is applied and written once for the store, and not by each clone that syncs.
 const MAX_COMMIT_SIZE: usize = 16 << 10;
+/// An entry has only the changed cells of an updated row, but a delta has the whole row. The updated rows of an
+/// extension may have this many bytes in total, and `ROW_SIZE_PER_CHANGE` more for each change.
+const BASE_ROW_SIZE: usize = 256 << 10;
+const ROW_SIZE_PER_CHANGE: usize = 512;
 
 impl Mirrors {
     /// Returns the stored mirror, and its branch with the remaining entries of `reply` as private deltas
@@ -48,14 +52,19 @@ impl Mirrors {
         }
         let mut entries = EntryBlock::decode_entries(&pulled.blocks)?;
         entries.retain(|entry| entry.get_index() > mirror.get_last_index());
+        let change_count: usize = entries.iter().map(Entry::count_listed_changes).sum();
         let mut commits = entries.iter().flat_map(|entry| &entry.commits);
         if entries.len() as u64 != entry_count
             || commits.any(|accepted| accepted.commit.as_bytes().len() > MAX_COMMIT_SIZE)
             || !entries.iter().all(Entry::has_only_row_changes)
-            || entries.iter().map(Entry::count_listed_changes).sum::<usize>() > MAX_CHANGE_COUNT
+            || change_count > MAX_CHANGE_COUNT
         {
             return Ok(None);
         }
+        // The replay looks up each updated row before it writes a delta, so it stops early at this limit.
+        let max_row_size = BASE_ROW_SIZE + change_count * ROW_SIZE_PER_CHANGE;
+        let history =
+            history.with_nodes(&history.get_nodes().with_lookup_limit(max_row_size as u64));
         // `complete_pull` finds the cause of an error, which may be a mirror of another history.
         let extended = history.defer_entries(start, &entries, DeltaScope::Private).ok();
         let extended = extended.filter(|branch| branch.get_tip() == reply.tip);

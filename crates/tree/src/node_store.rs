@@ -83,6 +83,8 @@ pub struct NodeStore {
     delta_scope: Option<DeltaScope>,
     fetcher: Option<Arc<dyn PathFetcher>>,
     budget: Option<Arc<WorkBudget>>,
+    /// Counts the bytes of the values that lookups return.
+    lookup_budget: Option<Arc<WorkBudget>>,
 }
 
 impl NodeStore {
@@ -118,6 +120,18 @@ impl NodeStore {
     /// Returns a handle whose operations fail with [`TreeError::Cancelled`] once they exceed `budget`.
     pub fn with_budget(&self, budget: &Arc<WorkBudget>) -> Self {
         Self { budget: Some(Arc::clone(budget)), ..self.clone() }
+    }
+
+    /// Returns a handle with which [`LayeredTree::get`] fails with [`TreeError::Cancelled`] once the values
+    /// that it has found exceed `max_size` bytes in total.
+    pub fn with_lookup_limit(&self, max_size: u64) -> Self {
+        Self { lookup_budget: Some(Arc::new(WorkBudget::new(max_size))), ..self.clone() }
+    }
+
+    /// Counts a value of `size` bytes against the [lookup limit](Self::with_lookup_limit), if there is one.
+    #[inline]
+    pub(crate) fn add_lookup_size(&self, size: usize) -> Result<()> {
+        self.lookup_budget.as_ref().map_or(Ok(()), |budget| budget.add_work(size as u64))
     }
 
     /// Returns a handle whose edits and diffs read several nodes from the disk at once.
@@ -179,6 +193,7 @@ impl NodeStore {
             delta_scope,
             fetcher,
             budget,
+            lookup_budget: None,
         }
     }
 

@@ -154,10 +154,12 @@ impl LayeredTree {
 
     /// Returns the value of `key`.
     pub fn get(&self, nodes: &NodeStore, key: &[u8]) -> Result<Option<Bytes>> {
-        match self.find_edit(nodes, key)? {
-            Some(entry) => Ok(entry.share_value()),
-            None => self.canonical.get(nodes, key),
-        }
+        let value = match self.find_edit(nodes, key)? {
+            Some(entry) => entry.share_value(),
+            None => self.canonical.get(nodes, key)?,
+        };
+        nodes.add_lookup_size(value.as_ref().map_or(0, Bytes::len))?;
+        Ok(value)
     }
 
     /// Returns whether the tree has `key`.

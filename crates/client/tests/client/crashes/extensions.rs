@@ -75,6 +75,39 @@ fn reply_with_a_large_commit_or_too_many_changes_advances_the_mirror() {
 }
 
 #[test]
+fn reply_that_updates_many_bytes_of_rows_advances_the_mirror() {
+    let remote = start_remote(true);
+    // The row count, the bytes of the unchanged cell of each row, and whether the mirror advances.
+    for (row_count, cell_size, should_advance) in
+        [(1000, 400, false), (4, 50_000, false), (8, 50_000, true), (400, 4000, true)]
+    {
+        let rows_sql = format!(
+            "{TRACKER_ROWS} WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < {row_count})
+            INSERT INTO events SELECT 'n' || i, 'a', printf('%0{cell_size}d', i) FROM series"
+        );
+        let host = Host::create(&remote, INITIAL_SEED, &rows_sql);
+        host.create_clone(VICTIM).unwrap().commit_sql(INCREMENT);
+        for digit in 0..row_count.min(10) {
+            let pattern = format!("n%{}", (digit + 1) % 10);
+            let sql = format!("UPDATE events SET issue_id = 'b' WHERE id LIKE '{pattern}'");
+            push_from_neighbor(&host, &sql);
+        }
+        let mirrors = list_mirrors(&host);
+        sync_victim(&host).unwrap();
+        assert_eq!(
+            list_mirrors(&host) != mirrors,
+            should_advance,
+            "{row_count} rows of {cell_size} bytes"
+        );
+        let victim = host.open_clone(VICTIM).unwrap();
+        let query =
+            "SELECT count(*), min(length(kind)) FROM events WHERE id LIKE 'n%' AND issue_id = 'b'";
+        assert_eq!(victim.query(query), format!("{row_count}|{cell_size}"));
+        assert_eq!(victim.verify().unwrap().root_hash, host.get_remote_root());
+    }
+}
+
+#[test]
 fn sync_with_a_late_commit_of_another_clone_writes_only_the_state_file_and_survives_every_fault() {
     let remote = start_remote(true);
     let prepare = |seed| {

@@ -136,13 +136,14 @@ fn sync_advances_the_mirror_once_its_daemon_has_fallen_behind() {
     let remote = start_remote(true);
     let host = Host::create(&remote, INITIAL_SEED, TRACKER_ROWS);
     let victim = host.create_clone(VICTIM).unwrap();
-    let sync_commit = |_| {
+    let advances_mirror = |_: &u32| {
+        let mirror = find_mirror(&open_store(&host));
         victim.commit_sql(INCREMENT);
         victim.sync();
-        find_mirror(&open_store(&host)).1
+        find_mirror(&open_store(&host)) != mirror
     };
-    assert_eq!((0..260).map(sync_commit).dedup().count(), 2);
-    assert_eq!(victim.query("SELECT view_count FROM issues"), "260, 260");
+    assert_eq!((1..=520).filter(advances_mirror).collect_vec(), [257, 514]);
+    assert_eq!(victim.query("SELECT view_count FROM issues"), "520, 520");
     assert_eq!(victim.verify().unwrap().root_hash, host.get_remote_root());
 }
 

@@ -182,6 +182,7 @@
 - [A leader with an expired certificate stopped the cluster](expired-certificate-keeps-leading.md)
 - [`show` and `log` failed for the own commits of a lazy clone with an expired root](expired-root-hid-undeliverable-commits.md)
 - [An expression took the name of its first call](expression-named-after-first-call.md)
+- [Every sync of every clone wrote the wide rows that another clone had updated](extension-copies-wide-rows.md)
 - [`->>` stayed a number in stored values, compound queries and `nullif`](extracted-json-stays-a-number.md)
 - [A compaction that did not fit left the disk full](failed-compaction-fills-disk.md)
 - [A failed `fetch --complete` still converted the clone](failed-completion-converted-lazy-clone.md)

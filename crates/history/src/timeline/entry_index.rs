@@ -156,8 +156,9 @@ pub(super) struct IndexReader {
     index: EntryIndex,
     /// The timeline of the entries before the index.
     older: LogTimeline,
+    /// The records of the entries without commits that directly follow the index. Their position is in it.
     /// `None` if the index does not belong to the branch.
-    bounds: OnceLock<Option<Bounds>>,
+    trailing_records: OnceLock<Option<Layer>>,
     /// The records of each subject that has any.
     subjects: Mutex<HashMap<Vec<u8>, SubjectRecords>>,
     /// The bytes of entries that lookups have decoded.
@@ -167,18 +168,10 @@ pub(super) struct IndexReader {
 /// A position, and all indexed records of one subject from there on.
 type SubjectRecords = (u64, Arc<Layer>);
 
-/// What a branch has on either side of an index.
-struct Bounds {
-    /// The branch with the log up to the start of the index.
-    older_branch: Branch,
-    /// The records of the entries without commits that directly follow the index. Their position is in it.
-    trailing_records: Layer,
-}
-
 impl IndexReader {
     pub fn new(index: EntryIndex, older: LogTimeline) -> Self {
-        let (bounds, subjects, decoded_length) = Default::default();
-        Self { index, older, bounds, subjects, decoded_length }
+        let (trailing_records, subjects, decoded_length) = Default::default();
+        Self { index, older, trailing_records, subjects, decoded_length }
     }
 
     pub fn count_records(&self) -> usize {
@@ -195,25 +188,28 @@ impl IndexReader {
         lookup: &Lookup,
         visit: RecordVisitor,
     ) -> Result<u64> {
-        let EntryIndex { start: (_, start_position), end: (_, end_position), .. } = self.index;
+        let EntryIndex { start: (tip, start_position), end: (_, end_position), .. } = self.index;
         if lookup.first_position >= end_position {
             return Ok(lookup.first_position);
         }
-        let Some((bounds, records)) =
-            (self.bounds.get_or_init(|| self.read_bounds(nodes, branch)).as_ref())
-                .and_then(|bounds| Some((bounds, self.find_records(nodes, branch, lookup)?)))
+        let read_trailing_records = || self.read_trailing_records(nodes, branch);
+        let Some((trailing_records, records)) =
+            (self.trailing_records.get_or_init(read_trailing_records).as_ref())
+                .and_then(|it| Some((it, self.find_records(nodes, branch, lookup)?)))
         else {
             return Ok(lookup.first_position);
         };
         if lookup.first_position < start_position {
-            self.older.scan(nodes, &bounds.older_branch, lookup, visit)?;
+            // Not cached, because `branch` may have gained older entries since the previous lookup.
+            let older_branch = Branch { tip, end_position: start_position, ..branch.clone() };
+            self.older.scan(nodes, &older_branch, lookup, visit)?;
         }
         scan_layers([&*records], lookup, visit)?;
-        scan_layers([&bounds.trailing_records], lookup, visit).map(|()| end_position)
+        scan_layers([trailing_records], lookup, visit).map(|()| end_position)
     }
 
-    fn read_bounds(&self, nodes: &NodeStore, branch: &Branch) -> Option<Bounds> {
-        let EntryIndex { start: (tip, start_position), end: (last, end_position), .. } = self.index;
+    fn read_trailing_records(&self, nodes: &NodeStore, branch: &Branch) -> Option<Layer> {
+        let (last, end_position) = self.index.end;
         if !self.index.is_usable(nodes, branch) {
             return None;
         }
@@ -226,8 +222,7 @@ impl IndexReader {
             branch.require_trees(&entry).ok()?;
             list_entry_records(&entry, &mut records);
         }
-        let older_branch = Branch { tip, end_position: start_position, ..branch.clone() };
-        Some(Bounds { older_branch, trailing_records: Layer::new(records, end_position) })
+        Some(Layer::new(records, end_position))
     }
 
     /// Returns the indexed records that `lookup` selects, and perhaps earlier ones. After `None` the caller

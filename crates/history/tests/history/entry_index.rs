@@ -1,8 +1,8 @@
 //! A timeline with an entry index finds the same records, and decodes only the entries that have them.
 
 use anabranch_history::{
-    Branch, Commit, EntryIndex, History, LogTimeline, Lookup, MergeOutcome, MergeRequest,
-    RecordVisitor, Result, Timeline,
+    Branch, Commit, EntryIndex, History, HistoryError, LogTimeline, Lookup, MergeOutcome,
+    MergeRequest, RecordVisitor, Result, Timeline,
 };
 use anabranch_tree::NodeStore;
 
@@ -115,4 +115,25 @@ fn index_of_another_log_hides_no_conflict_and_is_not_extended() {
             assert!(!merge_with_index(&new, &commit, index).0);
         }
     }
+}
+
+#[test]
+fn timeline_finds_entries_that_were_fetched_after_its_first_lookup() {
+    let old = create_database();
+    let commits = [old.commit("UPDATE t SET n = 1 WHERE id = 0")];
+    let edited = old.execute("UPDATE t SET n = 2 WHERE id = 0");
+    let whole = append_inserts(&edited, 2..6);
+    let (history, mut short) = (&whole.history, whole.clone());
+    let released_index = edited.branch.get_tip().index;
+    short.branch.release_entries_through(history.get_nodes(), released_index).unwrap();
+    let index = build_index(&short, None);
+    let timeline =
+        LogTimeline::for_commits(history, &short.branch, &commits).with_entry_index(Some(index));
+    let scan =
+        |branch| list_values(&timeline, history.get_nodes(), branch, &Lookup::new(b"unused", 0));
+    assert!(matches!(scan(&short.branch), Err(HistoryError::EntryNotHeld(_))));
+    assert!(scan(&whole.branch).unwrap().is_empty());
+    let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
+    let outcome = history.merge(&whole.branch, &timeline, request).unwrap();
+    assert!(matches!(outcome, MergeOutcome::Conflicted(_)));
 }

@@ -34,8 +34,8 @@ const RESULT_PREFIX: &str = "migration-";
 /// The run on the first rows of the input version. Its name ends with that version, because only clones of
 /// older ones need it.
 const INITIAL_PREFIX: &str = "initial-run-";
-/// The index of the entries before the upgrade.
-pub(crate) const ENTRY_INDEX_PREFIX: &str = "entry-index-";
+/// The index of the entries before the upgrade. Each remote branch has its own.
+const ENTRY_INDEX_PREFIX: &str = "entry-index-";
 const SOURCE_PREFIX: &str = "source-";
 /// The lock of a command that waits for a result.
 const WAITER_PREFIX: &str = "waiter-";
@@ -198,8 +198,9 @@ impl<'a> RunCache<'a> {
         version: SchemaVersion,
         chain_hash: &ChainHash,
     ) -> Result<()> {
-        for prefix in [RESULT_PREFIX, ENTRY_INDEX_PREFIX] {
-            store.chunks.delete_reference(&get_name(prefix, version, chain_hash))?;
+        store.chunks.delete_reference(&get_name(RESULT_PREFIX, version, chain_hash))?;
+        for (name, _) in store.chunks.list_references(&get_entry_index_prefix(chain_hash))? {
+            store.chunks.delete_reference(&name)?;
         }
         Ok(store.chunks.delete_reference(&get_initial_name(version, chain_hash))?)
     }
@@ -722,7 +723,12 @@ fn store_run(nodes: &NodeStore, run: &MigrationRun) -> Result<CachedRun> {
     Ok(CachedRun { run: run.to_stored(), pin: Some(hash) })
 }
 
-pub(crate) fn get_name(prefix: &str, version: SchemaVersion, chain_hash: &ChainHash) -> String {
+/// Returns the start of the names of all entry indexes for the migration that ends the chain `chain_hash`.
+pub(crate) fn get_entry_index_prefix(chain_hash: &ChainHash) -> String {
+    format!("{ENTRY_INDEX_PREFIX}{}-", get_suffix(chain_hash))
+}
+
+fn get_name(prefix: &str, version: SchemaVersion, chain_hash: &ChainHash) -> String {
     format!("{prefix}{}-{version}", get_suffix(chain_hash))
 }
 

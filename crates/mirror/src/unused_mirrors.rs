@@ -16,7 +16,7 @@ use crate::{MirrorStore, Mirrors, Result, VersionRange};
 
 /// Identifies the mirrors of one branch of one database, under every URL.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct MirrorKey(String);
+pub struct MirrorKey(pub(crate) String);
 
 impl MirrorKey {
     /// Returns the key of the branch `branch_name` of the database with `database_id`.
@@ -24,7 +24,7 @@ impl MirrorKey {
         Self(format_sibling_prefix(database_id, branch_name))
     }
 
-    fn from_reference(reference: &str) -> Self {
+    pub(crate) fn from_reference(reference: &str) -> Self {
         Self(get_sibling_prefix(reference).to_owned())
     }
 

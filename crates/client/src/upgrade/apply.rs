@@ -5,10 +5,11 @@ use std::mem::take;
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Conflict, EntryIndex, HistoryError};
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan};
-use anabranch_mirror::{CachedRun, Mirror, RunCache, VersionRange, read_entry_index};
-use anabranch_protocol::Migrations;
+use anabranch_mirror::{CachedRun, Mirror, MirrorKey, RunCache, VersionRange, read_entry_index};
+use anabranch_protocol::{DEFAULT_BRANCH, Migrations};
 use anabranch_store::{ChunkHash, WriteGuard};
 use anabranch_table::SchemaVersion;
+use itertools::Itertools;
 
 use super::adoption::{adopt_version, find_publication};
 use super::common_ancestor::ignore_unavailable;
@@ -482,11 +483,19 @@ impl Migrator<'_> {
 
 impl Workspace {
     /// Returns the store's index of the entries before the running upgrade, or else before the last one.
+    /// That is the upstream's index, or else that of a default branch, from which this branch may have forked.
     pub(crate) fn find_entry_index(&self) -> Option<EntryIndex> {
         let running = self.state.migration.as_ref().map(|it| (it.version, it.chain_hash));
         let last = (self.get_version(), self.get_head().get_chain_hash());
+        let remotes = &self.state.remotes;
+        let upstream = self.state.branch.upstream.iter().map(|it| (&it.remote, &it.branch[..]));
+        let branches = upstream.chain(remotes.keys().map(|remote| (remote, DEFAULT_BRANCH)));
+        let keys = Vec::from_iter(branches.unique().filter_map(|(remote, branch)| {
+            Some(MirrorKey::new(remotes.get(remote)?.database_id?, branch))
+        }));
         running.into_iter().chain([last]).find_map(|(version, chain_hash)| {
-            read_entry_index(&self.stores.mirror_store, version, &chain_hash)
+            let store = &self.stores.mirror_store;
+            keys.iter().find_map(|key| read_entry_index(store, key, version, &chain_hash))
         })
     }
 }

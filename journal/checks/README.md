@@ -41,6 +41,7 @@
 - [Testing the fixes that testers made](testing-the-fixes-of-testers.md)
 - [Testing batches and the fixes of the leader](testing-the-fixes-of-the-leader.md)
 - [Testing the restoration of segments](testing-the-restoration-of-segments.md)
+- [Testing the changes that speed up late merges](testing-the-speed-of-late-merges.md)
 - [Testing the speed of syncs](testing-the-speed-of-syncs.md)
 - [Testing the changes that speed up upgrades](testing-the-speed-of-upgrades.md)
 - [The upgrade to 0.3.0 from each earlier release](upgrade-from-earlier-releases.md)

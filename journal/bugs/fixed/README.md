@@ -170,6 +170,7 @@
 - [psql could not connect to a server with an Ed25519 certificate](edwards-certificate.md)
 - [A bound of `24:00:00` preceded its day beside a parameter](end-of-day-beside-parameter.md)
 - [`ours` never ends after a late cascade and a reinsert](endless-automatic-resolution.md)
+- [The entry index hid entries that a merge had fetched](entry-index-hides-fetched-entries.md)
 - [After `theirs` on equal inserts, the winner's next update conflicts](equal-insert-conflicts-with-winner.md)
 - [A cell conflict discarded the other cells of an equal insert](equal-insert-loses-other-cells.md)
 - [Equal writes to a local table at two versions counted once](equal-local-writes-fuse.md)
@@ -645,6 +646,7 @@
 - [Two reverted deletes leave a child deleted after a retirement](two-reverts-lose-child-after-retirement.md)
 - [Two rolled-back disks of five could lose a write](two-rollbacks-of-five-voters.md)
 - [Two separations of identical inserts repeated an edited row](two-separations-repeat-edited-row.md)
+- [Two staged databases replaced each other's entry index](two-staged-logs-replace-entry-index.md)
 - [The shell dropped lines that arrived together](typed-ahead-lines.md)
 - [A mirror that was copied before the node's check of a migration blocked every sync](unchecked-mirror-blocks-sync.md)
 - [`ours` deletes an insert after an uncommitted move between two key conversions](uncommitted-move-between-conversions.md)

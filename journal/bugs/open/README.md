@@ -19,6 +19,7 @@
 - [`ours` gave a child to the row that replaced its parent at a retired version](retired-cascade-gives-child-to-new-parent.md)
 - [A retirement can turn a harmless older edit into a conflict](retirement-gives-false-conflict.md)
 - [A push reads each write to its rows that its author has missed](stale-edit-reads-all-row-writes.md)
+- [A stale refusal discards a valid late write](stale-refusal-discards-late-write.md)
 - [Edits before a cascading delete can become undeliverable](stashed-edits-stay-at-retired-version.md)
 - [A store that is moved during a write loses that write](store-deleted-during-write.md)
 - [Losses that a cluster cannot detect](undetectable-losses.md)

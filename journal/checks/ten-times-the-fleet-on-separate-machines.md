@@ -206,4 +206,4 @@ which overloaded the first run, did not occur. The gain for those cases is shown
 | Sync p50 | 29 ms | Limit 10 ms | The daemon lags about 80 commits, and a sync [applies them itself](../decisions/private-extensions.md): 11 ms of computing, and a second disk sync |
 | Sync p99 | 195 ms | 84 ms, twice the limit | The steady p99 is already 94 to 140 ms, from bursts on the leader. The host's share of the slowest 1% is 130 ms, of which 68 ms are waits that nobody has explained |
 | Upgrade until acknowledged, p99 | 1.4 s | 1 s | Seven deliveries took 1.1 to 1.3 s at 445 to 448 s, when the nodes built the backfill and a pass of [the serial queue](../decisions/late-waves.md) took 45 ms. Two runs of `migrate` took 2.1 and 7.9 s, and were not profiled |
-| The switch after the nodes' last build | 66 and 58 s | 15 s | It waits for the stores, whose builds have the lowest priority. That wait was not profiled, and for the backfill it was about 10 s before these changes |
+| The switch after the nodes' last build | 66 and 58 s | 15 s | It waits for the stores, whose builds have the lowest priority. That wait was not profiled, and for the backfill it was 13 s before these changes |

@@ -275,7 +275,7 @@ Two echoes took 10 ms at the median and 236 ms at p99, and the hypervisor took u
 All 29 of the slowest syncs waited for their own clone's upgrade. A `migrate` took 0.28 s at the median and 10 s at p99, and an upgrade until its acknowledgement 1.9 and 81 s. So most of the wait is the delivery, in the leader's
 [one queue of late pushes](../decisions/late-waves.md). The p99 is higher than the earlier 9.2 s because that run never reached this phase. The longest gap in acknowledgements was 853 ms.
 
-## What stands in the way
+### What stood in the way
 
 | Measure | Now | Limit | Obstacle |
 |---|---|---|---|
@@ -289,9 +289,48 @@ All 29 of the slowest syncs waited for their own clone's upgrade. A `migrate` to
 **Question.** A node's build now leaves an eighth of the store's size free. Does the rekey of 60 million rows still fit on these disks at 20,000 syncs an hour? Three nodes and three hosts answer that, before 100 hosts are borrowed.
 
 **It fits,** with 3.3 GB free on the fullest node. One run at 96bca3fa, with `--rows 60000000 --clones 102 --stores 3 --rate 20000 --backlog 0 --duration 740 --steady 180 --build-time 270`, found another bug, however.
-One clone's delivery at version 3 downloaded a whole branch of 11 GB, five seconds after its store had collected version 1. That filled the host's disk and ended the run, so its history was not checked.
+One clone's delivery at version 3 downloaded a whole branch of 11 GB, five seconds after its store had collected version 1. That filled the host's disk and ended the run, so its history was not checked. [The leader now resolves such a conflict](../bugs/fixed/resolution-downloads-older-version.md).
 The fastest 90% of the syncs took 18.2 ms on average: 5.3 for the process, 3.2 computing, 8.3 for the remote and 0.8 for the disk sync.
 
 ## After the speed changes
 
 **Question.** Do the median and the p99 on 100 hosts come within 1.5 times and twice the limit, through a standard rollout with a checked history? Does any upgrade still take minutes?
+
+One run at 7b4b76bf with the options of fcef9a78, a standard rollout with no intervention. **All 14 checks passed, and no sync failed.** These machines were better than the earlier ones: the hypervisor took 1.5% of the busiest node's time instead of 22%.
+Two echoes took 4.6 ms at the median and 14 ms at p99, so **the limit is 8.7 ms at the median and 19 ms at p99**. The times fell, but the limit fell more, so this run shows no gain of the code for plain syncs at this rate.
+
+| Requests | Count | Typical (p50) | Slowest 1% (p99) | p99.9 | Maximum | Times the limit: p50, p99 | fcef9a78: p50, p99, maximum |
+|---|---|---|---|---|---|---|---|
+| **All syncs** | 3,385 | **16.4 ms** | **58 ms** | 228 ms | 1.4 s | 1.9, 3.1 | 24 ms, 72 ms, 434 ms |
+| With a conflict | 313 | 17 ms | 39 ms | | 43 ms | | 24 ms, 81 ms, 104 ms |
+| Upgrade until acknowledged | 5,660 | 47 ms | **141 ms** | 537 ms | 765 ms | | 84 ms, 373 ms, 157 s |
+
+| Phase, in seconds from the start | Half of the machines | 90% | Last | Long tail |
+|---|---|---|---|---|
+| A node has built the rekey, from 87 | 157 | | 162 | 5 |
+| A host has built it, judged by its disk writes | 167 | 192 | About 340 | About 150 |
+| A host's first clone has synced after the switch at 342 | 342 | 345 | 348 | 3 |
+| The same for the backfill, which took from 460 to 468 | 470 | 472 | 476 | 4 |
+
+| Mean ms of a sync | Total | Late start | Process | Computing | Remote | Disk sync | Lock | Other | Remote waits | Disk syncs |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Fastest 90% | 16.5 | 0.2 | 4.4 | 3.4 | 8.0 | 0.4 | 0.0 | 0.1 | 1.0 | 1.0 |
+| Next 9% | 31.2 | 0.5 | 7.1 | 4.0 | 13.3 | 2.1 | 0.0 | 4.1 | 1.0 | 1.0 |
+| Slowest 1% | 157.6 | 9.4 | 11.6 | 4.6 | 43.8 | 83.6 | 0.0 | 4.6 | 1.0 | 1.0 |
+
+| Machines, % of the cores' time | Computing | Waiting for the disk | Stolen | Idle | Disk busy | Read; written, MB/s |
+|---|---|---|---|---|---|---|
+| Median host, before the rollout (37 to 74 s) | 2 | 0 | 0 | 97 | 0 | 0.2; 0.2 |
+| Median host, in its rekey (111 to 148 s) | 75 | 10 | 1 | 12 | 39 | 196; 255 |
+| Busiest node, in its rekey | 49 | 8 | 4 | 46 | 50 | 235; 316 |
+
+**Why the last ones were last.** Of the 34 slowest syncs, 15 waited longest for the remote, all between the start of the rekey and its switch. Nine waited for their disk sync, and seven for their process, those seven all on one host.
+The p99 of each 37 s was 40 to 285 ms until 407 s, and 23 to 48 ms afterwards. The switch waited about 100 s for one host, from which the hypervisor took 42%.
+
+### What stands in the way
+
+| Measure | Now | Goal | Obstacle |
+|---|---|---|---|
+| Sync p50 | 16.4 ms | 13 ms, 1.5 times the limit | 4.4 ms of process start against 2.1, 3.4 ms of computing, and 3 ms in the remote beyond the two round trips and its disk sync. [Linker changes gained only 0.4 ms](../decisions/private-extensions.md) |
+| Its p99 | 58 ms | 37 ms, twice the limit | Waits for the remote and for disk syncs of about 80 ms, mostly around the rekey, and one slow host. The limit counts 1 ms for a disk sync, and so omits the disks' own tail |
+| The time until the switch | 254 s | About 80 s, as on the median host | The switch waits for the slowest store |

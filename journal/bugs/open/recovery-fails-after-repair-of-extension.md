@@ -7,7 +7,7 @@
 ## How it shows
 
 A remote is restored from an older backup, and a clone's shared store is deleted. The clone holds the lost commits in its own store, and `verify --repair` succeeds.
-`push --recover` then fails with `missing`, and its hint asks for another repair.
+`push --recover` then fails with `missing`, and its hint asks for another repair. If the daemon has advanced the mirror first, the repair itself fails and hints at that `push --recover`.
 
 ## Cause
 

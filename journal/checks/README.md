@@ -13,6 +13,7 @@
 - [Measurements of release 0.3.0 on one machine](measurements-0.3.0.md)
 - [Measurements of releases 0.1.0 and 0.2.0, and of commits before 0.3.0](measurements-before-0.3.0.md)
 - [A trial from the manual alone](new-user-trial.md)
+- [The rollout on one machine after the speed changes](one-machine-after-the-speed-changes.md)
 - [How often `--on-conflict` stops](policy-stop-rates.md)
 - [An independent check of release 0.3.0](release-0.3.0.md)
 - [Replaced tests](replaced-tests.md)
